@@ -155,7 +155,7 @@ func TestMemberRecoversFromTwoBlocks(t *testing.T) {
 	bob.waitForText("Saved links: 2. Mist is using one now.")
 	bob.checkScreen("portal-links")
 	bob.click("#portalsRemove")
-	bob.goBack()
+	bob.click("#confirm")
 	bob.click("#contacts")
 	bob.waitForText("this network may block Mist")
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -44,6 +45,9 @@ type network struct {
 	pushService *pushtest.Service
 	// stopTURNServers stops each TURN server, by its IP address.
 	stopTURNServers map[string]func()
+
+	// isWebHostStalled makes the web host accept requests and never answer them.
+	isWebHostStalled atomic.Bool
 
 	mutex sync.Mutex
 	// requests holds everything that the web host has received.
@@ -136,6 +140,10 @@ func (n *network) startWebHost(isCompressed bool) {
 		n.requests = append(n.requests, dump...)
 		handler := localweb.NewFileHandler(n.files)
 		n.mutex.Unlock()
+		if n.isWebHostStalled.Load() {
+			<-n.tb.Context().Done()
+			return
+		}
 		handler.ServeHTTP(writer, request)
 	}))
 	server.Start()

@@ -88,6 +88,7 @@ export class Session {
       } else {
         await phone?.resume();
       }
+      if (this.member) await this.restorePortals(this.member.profile);
     } catch (error) {
       if (hasErrorCode(error, "unknown_region")) await this.findRegion();
     }
@@ -112,10 +113,33 @@ export class Session {
     this.portalLinkCount = await profile.countPortalLinks();
   }
 
+  /** Copies the profile's portal links and bootstrap file, which an import erases whether or not it succeeds. */
+  savePortals(): Promise<void> {
+    const readText = (name: string) => new TextDecoder().decode(this.storage.records.get(name));
+    const links = readText("portal-links.txt").split("\n").filter(Boolean).reverse(); // The record has the latest first.
+    const { savedPortalLinks = [], savedBootstrap } = this.data;
+    return this.changeData({ savedPortalLinks: [...savedPortalLinks, ...links], savedBootstrap: savedBootstrap ?? readText("bootstrap.pem") });
+  }
+
+  /** Gives `profile` the result of `savePortals`. A link stays saved while the profile does not know its signer, as an old backup may not. */
+  async restorePortals(profile: Profile): Promise<void> {
+    const { savedPortalLinks = [], savedBootstrap } = this.data;
+    if (savedPortalLinks.length === 0 && savedBootstrap === undefined) return;
+    const tryToAdd = (text: string) =>
+      this.addPortals(profile, text).then(
+        () => true,
+        (error) => (hasErrorCode(error, "foreign_portal_link", "wrong_file") ? false : Promise.reject(error)),
+      );
+    if (savedBootstrap) await tryToAdd(savedBootstrap);
+    const remainingLinks: string[] = [];
+    for (const link of savedPortalLinks) if (!(await tryToAdd(link))) remainingLinks.push(link);
+    await this.changeData({ savedPortalLinks: remainingLinks, savedBootstrap: undefined });
+  }
+
   async removePortalLinks(profile: Profile): Promise<void> {
     await profile.removePortalLinks();
     this.portalLinkCount = 0;
-    await this.changeData({ portalURLs: [] }); // They may be those of a link.
+    await this.changeData({ savedPortalLinks: [], portalURLs: [] }); // The URLs may be those of a link.
   }
 
   /** Resolves in any case. A phone that has not suspended still gets a push, 1.5 s later. */

@@ -8,6 +8,8 @@ export interface HistoryEntry {
   peer: Peer;
   time: number;
   kind: "missed" | "unconfirmed" | "answered" | "declined" | "outgoing" | "unanswered";
+  /** Set for an outgoing call that hid the caller ID. */
+  isWithheld?: boolean;
 }
 
 /** What the application stores beside the SDK's profile. */
@@ -24,6 +26,9 @@ export interface UserData {
   portalURLs?: string[];
   /** The site's bootstrap file that the profile has had, or that a newer one from the user has replaced. */
   siteBootstrapPath?: string;
+  /** What the profile had before an import, until the next profile has it. */
+  savedPortalLinks?: string[];
+  savedBootstrap?: string;
   /** Set from an import until its login has displaced the other device. */
   needsLogin: boolean;
   subscription?: PushSubscriptionJSON;

@@ -70,8 +70,13 @@ export class EncryptedStorage {
     }
   }
 
-  /** Deletes the storage of that name. It needs neither the ownership nor the passphrase. */
+  /** Deletes the storage of that name. It needs neither the ownership nor the passphrase. A frozen page that has it open delays the result, but not the removal of the records. */
   static async wipe(name: string): Promise<void> {
+    // The deletion waits for every connection, and a frozen page does not close its own.
+    const database = await openDatabase(name);
+    const store = database.transaction(storeName, "readwrite", { durability: "strict" }).objectStore(storeName);
+    store.clear();
+    await waitForCommit(store.transaction).finally(() => database.close());
     await waitForRequest(indexedDB.deleteDatabase(name));
   }
 

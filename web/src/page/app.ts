@@ -1,25 +1,31 @@
 import { EncryptedStorage, hasErrorCode, MistError, Ownership, type Peer } from "@vanterra/mist";
+import { eraseDevice, waitForErasure, watchErasures } from "../erasure.ts";
 import { parseLink } from "../links.ts";
 import { Notifications } from "../notifications.ts";
 import { type Member, Session, storageName } from "../session.ts";
 import { updateSubscription } from "../subscription.ts";
+import { sleep } from "../timers.ts";
 import { installBootstrapOnceUnreachable, openOrCreateProfile } from "./bootstrap.ts";
 import { Line } from "./line.ts";
+import { RetainedKey } from "./retained-key.ts";
 import { registerServiceWorker, startRuntime } from "./scripts.ts";
 
 const enrollTimeoutMillis = 90_000;
 const logoutTimeoutMillis = 3000;
+/** A phone that has not suspended by then is closed awake, so that locking does not depend on the network. */
+const lockSuspensionMillis = 1000;
 /** A handset freezes or kills a hidden page, so its phone sleeps then. On a computer it stays awake, and rings sooner. */
 const isHandset = matchMedia("(pointer: coarse)").matches;
 
 /** Why the page has no phone, or `open` if it has the storage. */
-export type Phase = "loading" | "open" | "locked" | "elsewhere" | "failed";
+export type Phase = "loading" | "open" | "locked" | "elsewhere" | "failed" | "erasing" | "erased";
 
 export type PushState = "unknown" | "askable" | "denied" | "unavailable" | "enabled";
 
 /** The page's state. It runs the phone while it owns the storage, and passes that on to other tabs and to the service worker. */
 export class App {
-  phase: Phase = "loading";
+  /** Another page has the key, which the locked screen must not conceal. */
+  isUnlockedElsewhere = false;
   session: Session | undefined;
   pushState: PushState = "unknown";
   /** The storage was empty, so the page can offer to join while the module still loads. */
@@ -29,10 +35,10 @@ export class App {
   readonly handleChange: () => void;
   #ownership: Ownership | undefined;
   #registration: Promise<ServiceWorkerRegistration | undefined> | undefined;
-  /** Opens a storage that has a password, until the page closes or the user locks it. */
-  #key: CryptoKey | undefined;
-  /** What `addPortals` has taken before the device joined. An import would erase it. */
-  readonly #earlyPortalTexts: string[] = [];
+  #phase: Phase = "loading";
+  /** Hides the session at once, while its closing waits for other transitions. */
+  #forcedPhase: "locked" | "erasing" | "erased" | undefined;
+  readonly #key = new RetainedKey(() => void this.#lockPage());
   #isEnrolling = false;
   #isSubscribing = false;
   #isAwaitingRelease = false;
@@ -41,6 +47,15 @@ export class App {
 
   constructor(handleChange: () => void) {
     this.handleChange = handleChange;
+    watchErasures(() => this.#erasePage(waitForErasure));
+  }
+
+  get phase(): Phase {
+    return this.#forcedPhase ?? this.#phase;
+  }
+
+  get isErasing(): boolean {
+    return this.phase === "erasing" || this.phase === "erased";
   }
 
   /** Opens or closes the session, as the page's visibility requires. A visible page asks another owner to yield. */
@@ -52,6 +67,7 @@ export class App {
         void this.session?.connect();
       }
       if (!this.#ownership && this.phase !== "locked") await this.#openSession();
+      if (this.phase === "locked") this.isUnlockedElsewhere = await RetainedKey.isAnyRetained();
     });
   }
 
@@ -59,17 +75,18 @@ export class App {
     return this.#enqueue(() => this.#openSession(password));
   }
 
-  lock(): Promise<void> {
-    return this.#enqueue(async () => {
-      this.#key = undefined;
-      await this.session?.suspend();
-      await this.#closeSession("locked");
-    });
+  /** Locks every page. */
+  async lock(): Promise<void> {
+    const locking = this.#lockPage();
+    await RetainedKey.revokeAll();
+    await Promise.all([locking, this.notifications?.close()]);
+    this.isUnlockedElsewhere = await RetainedKey.isAnyRetained();
   }
 
   async setPassword(password: string | undefined): Promise<void> {
-    await this.session?.storage.setPassphrase(password);
-    this.#key = this.session?.storage.key;
+    const storage = this.session?.storage;
+    await storage?.setPassphrase(password);
+    if (storage) await this.#retainKey(storage);
   }
 
   /**
@@ -95,18 +112,16 @@ export class App {
   addPortals(text: string): Promise<void> {
     const { session } = this;
     if (session?.member) return session.addPortals(session.member.profile, text);
-    return this.#changeProfile(async (session) => {
-      await session.addPortals(await openOrCreateProfile(session), text);
-      this.#earlyPortalTexts.push(text);
-    });
+    return this.#changeProfile(async (session) => session.addPortals(await openOrCreateProfile(session), text));
   }
 
   importBackup(backup: string, password: string): Promise<void> {
     return this.#changeProfile(async (session) => {
+      await session.savePortals();
       await session.client.wipeProfile(); // It has no membership, so it is at most the remainder of a failed join.
       const profile = await session.client.importProfile(backup, password);
       await session.changeData({ needsLogin: true });
-      for (const text of this.#earlyPortalTexts) await session.addPortals(profile, text);
+      await session.restorePortals(profile);
     });
   }
 
@@ -116,21 +131,18 @@ export class App {
     void this.#connect();
   }
 
-  /** Erases the keys first, because everything else needs the network or may fail. */
-  async wipe(): Promise<void> {
-    await EncryptedStorage.wipe(storageName);
-    const registration = await navigator.serviceWorker?.getRegistration();
-    await Promise.allSettled([
-      this.session?.member?.phone.logout(logoutTimeoutMillis),
-      registration && new Notifications(registration).close(),
-      registration?.unregister(), // It also ends the push subscription.
-      caches.keys().then((names) => Promise.all(names.map((name) => caches.delete(name)))),
-    ]);
-    location.replace("./");
+  /** Erases the storage, and ends every page and the service worker's phone. */
+  wipe(): Promise<void> {
+    return this.#erasePage(async () => {
+      await eraseDevice();
+      this.#forcedPhase = "erased";
+      this.handleChange();
+    });
   }
 
   async askForNotifications(): Promise<void> {
     await Notification.requestPermission();
+    this.handleChange();
     await this.#updatePush();
   }
 
@@ -141,11 +153,48 @@ export class App {
   }
 
   handleMissedCall(caller: Peer): void {
-    if (document.hidden && this.session) void this.notifications?.showMissedCall(this.session, caller);
+    if (document.hidden && this.session && !this.isErasing) void this.notifications?.showMissedCall(this.session, caller);
   }
 
   handleCallStart(ended: Promise<void>): void {
     void this.#ownership?.pin(ended).finally(() => this.updateOwnership());
+  }
+
+  #hideSession(phase: "locked" | "erasing"): void {
+    this.#forcedPhase = phase;
+    this.#key.clear();
+    this.line.call?.hangUp();
+    this.handleChange();
+  }
+
+  async #lockPage(): Promise<void> {
+    if (this.#forcedPhase) return;
+    this.#hideSession("locked");
+    await this.#enqueue(async () => {
+      this.#key.clear(); // An earlier transition may have opened the storage.
+      await Promise.race([this.session?.suspend(), sleep(lockSuspensionMillis)]);
+      await this.#closeSession("locked");
+      if (this.#forcedPhase === "locked") this.#forcedPhase = undefined;
+    });
+  }
+
+  /** It does not wait for other transitions, which may need the network. Only the reload empties the page's memory, but a blocked web host delays that. */
+  async #erasePage(eraseStorage: () => Promise<void>): Promise<void> {
+    this.#hideSession("erasing");
+    const closeSession = async () => {
+      await this.session?.member?.phone.logout(logoutTimeoutMillis).catch(() => {}); // The identity may be offline, or on another device.
+      this.session?.client.close();
+      await this.#closeSession("failed");
+    };
+    const [, erasure] = await Promise.allSettled([closeSession(), eraseStorage()]);
+    if (erasure.status === "fulfilled") return location.replace("./");
+    this.#forcedPhase = undefined;
+    throw erasure.reason;
+  }
+
+  async #retainKey({ hasPassphrase, key }: EncryptedStorage): Promise<void> {
+    if (hasPassphrase) await this.#key.set(key);
+    else this.#key.clear();
   }
 
   #shouldSleep(): boolean {
@@ -159,6 +208,7 @@ export class App {
   }
 
   async #openSession(password?: string, asksOwner = !document.hidden): Promise<void> {
+    if (this.#forcedPhase) return;
     let isLost = false;
     this.#ownership = await Ownership.acquire(storageName, {
       reason: asksOwner ? "page" : undefined,
@@ -170,16 +220,17 @@ export class App {
     });
     if (!this.#ownership) return this.#closeSession("elsewhere");
     try {
-      const storage = await EncryptedStorage.open(this.#ownership, password ?? this.#key);
-      this.#key = storage.key;
-      this.phase = "loading";
+      const storage = await EncryptedStorage.open(this.#ownership, password ?? (await this.#key.get()));
+      await this.#retainKey(storage);
+      this.isUnlockedElsewhere = false;
+      this.#phase = "loading";
       this.isNewDevice = storage.records.size === 0;
       const opening = Session.open(storage, startRuntime(), this); // Its WebSockets do not wait for the screen.
       this.handleChange();
       const session = await opening;
       session.client.on("close", (cause) => this.#handleRuntimeEnd(session, cause));
       this.session = session;
-      if (isLost) return this.#closeSession("elsewhere");
+      if (isLost || this.#forcedPhase) return this.#closeSession("elsewhere");
       this.#registration ??= registerServiceWorker().then(
         (registration) => {
           this.notifications = new Notifications(registration);
@@ -188,10 +239,11 @@ export class App {
         () => undefined, // The browser has no service workers, as in some private windows.
       );
       await this.#startPhone(session);
-      this.phase = "open";
+      this.#phase = "open";
     } catch (error) {
       if (isLost) return this.#closeSession("elsewhere");
       const isLocked = hasErrorCode(error, "locked", "wrong_secret");
+      if (isLocked) this.#key.clear(); // Another page has changed the password.
       await this.#closeSession(isLocked ? "locked" : "failed");
       if (!isLocked) console.warn(error);
       else if (password !== undefined) throw error;
@@ -201,7 +253,7 @@ export class App {
   async #startPhone(session: Session): Promise<void> {
     const member = await session.startPhone(false);
     if (!member) return;
-    member.phone.on("incoming", (call) => this.line.receive(session, member.phone, call));
+    member.phone.on("incoming", (call) => !this.isErasing && this.line.receive(session, member.phone, call));
     member.phone.on("status", (status) => status.isSubscriptionGone && this.#updatePush());
     installBootstrapOnceUnreachable(session, member);
     void this.#connect();
@@ -216,11 +268,12 @@ export class App {
   async #closeSession(phase: Phase): Promise<void> {
     const session = this.session;
     this.session = undefined;
-    this.phase = phase;
+    this.#phase = phase;
     this.line.dismiss();
     await session?.close();
     this.#ownership?.release();
     this.#ownership = undefined;
+    if (phase === "locked") this.isUnlockedElsewhere = await RetainedKey.isAnyRetained();
     if (phase === "elsewhere") void this.#reopenAfterRelease();
   }
 

@@ -17,6 +17,7 @@ export async function openOrCreateProfile(session: Session): Promise<Profile> {
     return session.client.createProfile();
   });
   await installSiteBootstrap(session, profile);
+  await session.restorePortals(profile);
   return profile;
 }
 

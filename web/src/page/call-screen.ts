@@ -14,6 +14,7 @@ export function buildCallScreen(context: Context, call: AudioCall): Screen {
     children: [
       createTitle(createName(name)),
       note && createElement("p", { class: Boolean(line.peer.hotline) && "hotline" }, note),
+      line.isWithheld && createText("callIsWithheld"),
       createElement("p", { class: "status", "data-status": call.state }, describeState(call, line.hasRequestedCallback)),
       ...createQueueTexts(context, call),
       !isEnded && call.connectTime !== undefined && createElement("p", { role: "timer" }, formatDuration(Date.now() - call.connectTime)),

@@ -48,11 +48,20 @@ function createWarnings(context: Context): Child[] {
       ),
     ];
   if (errorCode === "denied") return [createWarning(createText("deniedText"), createJoinForm(view))];
-  if (view.tab !== "contacts") return [];
+  const canNotify = app.notifications !== undefined && "Notification" in window;
+  const silenceWarning =
+    !app.line.isAudible &&
+    !(canNotify && Notification.permission === "granted") &&
+    createWarning(
+      createText("silentText"),
+      createButton("soundEnable", () => {}, "primary"), // Any tap has that effect.
+    );
+  if (view.tab !== "contacts") return [silenceWarning];
   if (cut === "own_home") return [createWarning(createText("cutOffText"))];
   if (errorCode === "unreachable") return [createWarning(...createUnreachableWarning(context))];
   const formatExpiry = () => new Date(membershipExpiry).toLocaleDateString(language, { dateStyle: "long" });
   return [
+    silenceWarning,
     cut === "other_homes" && createWarning(createText("homeOnlyText", { region: home })),
     view.invitation && createWarning(createText("alreadyJoined")),
     membershipExpiry > 0 && createWarning(createText("expiryText", { date: formatExpiry() })),
@@ -62,7 +71,11 @@ function createWarnings(context: Context): Child[] {
         createButton("notificationsAllow", () => app.askForNotifications(), "primary"),
       ),
     app.pushState === "denied" && createWarning(createText("notificationsDenied")),
-    app.pushState === "unavailable" && createWarning(createText("notificationsUnavailable")),
+    app.pushState === "unavailable" &&
+      createWarning(
+        createText("notificationsUnavailable"),
+        canNotify && Notification.permission === "default" && createButton("notificationsShow", () => app.askForNotifications()),
+      ),
     isTraceable && createButton("traceableShort", () => view.openDialog({ name: "traceable" }), "plain"),
   ];
 }
@@ -84,12 +97,15 @@ function createTabs({ view, session }: Context): HTMLElement {
   return createElement("nav", {}, createTab("contacts"), createTab("history"), createTab("settings"));
 }
 
-/** A person, whose name opens the details, beside a button that calls. */
-export function createPersonRow(context: Context, peer: Peer, detail = "", isHighlighted = false): HTMLLIElement {
+/** A person, whose name opens the details, beside a button that calls. That button hides the caller ID if `wasWithheld` is set. */
+export function createPersonRow(context: Context, peer: Peer, detail = "", isHighlighted = false, wasWithheld = false): HTMLLIElement {
   const { name, note } = context.session.describePeer(peer);
   const isBlocked = context.session.isBlocked(peer.address);
-  const details = [detail, isBlocked ? translate("blocked") : note].filter(Boolean).map((text) => createElement("small", {}, text));
-  const openPerson = () => context.view.openDialog({ name: "person", peer });
+  const details = [detail, wasWithheld ? translate("historyWithheld") : "", isBlocked ? translate("blocked") : note]
+    .filter(Boolean)
+    .map((text) => createElement("small", {}, text));
+  const openPerson = () => context.view.openDialog({ name: "person", peer, wasWithheld });
+  const dialLabel = translate(wasWithheld ? "callNameWithheld" : "callName", { name });
   return createElement(
     "li",
     { class: isHighlighted && "missed", "data-address": peer.address },
@@ -97,7 +113,7 @@ export function createPersonRow(context: Context, peer: Peer, detail = "", isHig
     // A tap must not show an operator's own name to a hotline's caller.
     !peer.isWithheld &&
       !peer.hotline &&
-      createControl({ class: "primary dial", "aria-label": translate("callName", { name }) }, () => dial(context, peer), createIcon("call")),
+      createControl({ class: "primary dial", "aria-label": dialLabel }, () => dial(context, peer, wasWithheld), createIcon("call")),
   );
 }
 
@@ -116,9 +132,15 @@ function createHistory(context: Context): Child[] {
   const { history, droppedCount } = session.data;
   const timeFormat = new Intl.DateTimeFormat(language, { month: "short", day: "numeric", hour: "numeric", minute: "2-digit" });
   const rows = history.map((entry) =>
-    createPersonRow(context, entry.peer, `${translate(`history_${entry.kind}`)} · ${timeFormat.format(entry.time)}`, isMissed(entry)),
+    createPersonRow(
+      context,
+      entry.peer,
+      `${translate(`history_${entry.kind}`)} · ${timeFormat.format(entry.time)}`,
+      isMissed(entry),
+      entry.isWithheld,
+    ),
   );
-  const clearHistory = () => view.runAction(() => session.changeData({ history: [], unseenCount: 0, droppedCount: 0 }));
+  const clearHistory = () => view.askForConfirmation({ action: "historyClear" });
   return [
     droppedCount > 0 && createElement("aside", {}, createText("historyDropped", { count: droppedCount })),
     rows.length > 0 ? createElement("ul", {}, ...rows) : createText("historyEmpty"),

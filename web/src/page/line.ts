@@ -31,6 +31,7 @@ export class Line {
   readonly #ringer = new Ringer();
   /** It is created at the first call, because Chromium then builds its media controls, which would delay the start. */
   #speaker: HTMLAudioElement | undefined;
+  #hasHandledInput = false;
   #choice: (CallChoice & { expiry: number }) | undefined;
 
   constructor(host: LineHost) {
@@ -39,6 +40,18 @@ export class Line {
 
   get isBusy(): boolean {
     return this.call !== undefined && this.call.state !== "ended";
+  }
+
+  get isAudible(): boolean {
+    return this.#ringer.isAudible;
+  }
+
+  /** The first input lets the page play sound, also for a call that already rings. */
+  handleUserInput(): void {
+    if (this.#hasHandledInput || !this.isAudible) return;
+    this.#hasHandledInput = true;
+    this.#ringer.setState(this.call?.state);
+    this.#host.handleChange();
   }
 
   dial(session: Session, phone: Phone, { address, displayName }: Peer, withholdCallerID: boolean): void {
@@ -93,20 +106,18 @@ export class Line {
     this.hasRequestedCallback = false;
     this.#speaker ??= document.body.appendChild(createElement("audio", { autoplay: true }));
     this.#speaker.srcObject = call.remoteStream;
-    this.#host.handleCallStart(this.#followCall(session, call, peer));
+    this.#host.handleCallStart(this.#followCall(session, call, peer, isWithheld));
   }
 
-  async #followCall(session: Session, call: AudioCall, peer: Peer): Promise<void> {
+  async #followCall(session: Session, call: AudioCall, peer: Peer, isWithheld: boolean): Promise<void> {
     const time = Date.now();
-    let id: string | undefined;
-    const storeEntry = async (kind: HistoryEntry["kind"]) => {
-      id ??= call.call?.id; // A callback changes its call.
-      if (id) await session.putHistoryEntry({ id, peer, time, kind });
-    };
+    const id = call.call?.id ?? crypto.randomUUID(); // An outgoing call has no ID yet, and needs none that a report has.
+    const storeEntry = (kind: HistoryEntry["kind"]) => session.putHistoryEntry({ id, peer, time, kind, isWithheld }).catch(console.warn);
     // A hotline passes a call that its operator does not answer to the next one, so nobody has missed it.
     const canBeMissed = call.isIncoming && !peer.hotline;
     // The SDK never reports a call that has rung, so the entry must survive a kill of the page.
     if (canBeMissed) void storeEntry("missed");
+    if (!call.isIncoming) void storeEntry("unanswered");
     let isAnswered = false;
     let isAcceptedCallback = false;
     await new Promise<void>((resolve) => {
@@ -130,6 +141,6 @@ export class Line {
     const wasUnanswered = call.isIncoming && !isAcceptedCallback && ["timeout", "gone", "cancelled"].includes(call.endReason ?? "") && !isAnswered;
     if (this.call === call && (wasDeclined || wasUnanswered || expectedEndReasons.includes(call.endReason ?? ""))) this.dismiss();
     if (wasUnanswered && canBeMissed && document.hidden) await this.#host.notifications?.showMissedCall(session, call.peer);
-    if (!isAnswered && (wasDeclined || !call.isIncoming)) await storeEntry(wasDeclined ? "declined" : "unanswered");
+    if (!isAnswered && wasDeclined) await storeEntry("declined");
   }
 }

@@ -3,6 +3,7 @@ import type { Session } from "../session.ts";
 import { direction, language } from "../strings.ts";
 import { App } from "./app.ts";
 import { buildCallScreen } from "./call-screen.ts";
+import { buildConfirmationScreen } from "./confirmation-screen.ts";
 import { buildHomeScreen } from "./home-screens.ts";
 import { buildSignInScreen } from "./operator-screens.ts";
 import { buildAddScreen, buildPersonScreen, buildShareScreen, openPerson } from "./person-screens.ts";
@@ -26,6 +27,7 @@ function buildScreen(view: View): Screen {
   const { session, line } = app;
   const member = app.phase === "open" ? session?.member : undefined;
   if (!isSupported) return buildUnsupportedScreen();
+  if (app.isErasing) return buildPhaseScreen(view);
   if (dialog?.name === "wipe" && !line.call) return buildWipeScreen(view);
   if (!session || !member) {
     if (app.phase !== "open" && !(app.phase === "loading" && app.isNewDevice)) return buildPhaseScreen(view);
@@ -43,7 +45,9 @@ function buildScreen(view: View): Screen {
     case "portals":
       return buildPortalsScreen(view, context);
     case "person":
-      return buildPersonScreen(context, dialog.peer);
+      return buildPersonScreen(context, dialog.peer, dialog.wasWithheld);
+    case "confirmation":
+      return buildConfirmationScreen(context, dialog);
     case "add":
       return buildAddScreen(context);
     case "share":
@@ -106,6 +110,7 @@ if (isSupported) {
   addEventListener("pagehide", () => app.line.call?.state !== "incoming" && app.line.call?.hangUp());
   addEventListener("beforeunload", (event) => app.line.isBusy && event.preventDefault());
   document.addEventListener("visibilitychange", () => app.updateOwnership());
+  for (const type of ["click", "keyup"]) addEventListener(type, () => app.line.handleUserInput());
   watchConnectionType();
   if (navigator.serviceWorker) navigator.serviceWorker.onmessage = (event) => app.line.setChoice(event.data);
   setInterval(() => app.line.isBusy && view.render(), 1000); // For the call's duration.

@@ -35,7 +35,7 @@ function createAddress(address: string): HTMLElement {
   return createElement("p", { class: "address" }, createElement("small", {}, translate("address")), createElement("code", { dir: "ltr" }, address));
 }
 
-export function buildPersonScreen(context: Context, peer: Peer): Screen {
+export function buildPersonScreen(context: Context, peer: Peer, wasWithheld = false): Screen {
   const { view, session, member } = context;
   const { address } = peer;
   const { name } = session.describePeer(peer);
@@ -48,7 +48,7 @@ export function buildPersonScreen(context: Context, peer: Peer): Screen {
       });
       view.closeDialog();
     });
-  const removeContact = () => view.runAction(() => session.changeContacts(member.profile.removeContact(name)));
+  const removeContact = () => view.askForConfirmation({ action: "removeContact", contactName: name });
   const toggleBlock = () =>
     view.runAction(async () => {
       const { ignoresWithheld } = session.contacts;
@@ -60,8 +60,16 @@ export function buildPersonScreen(context: Context, peer: Peer): Screen {
     createName(name),
     (isBlocked || !isContact) && createText(isBlocked ? "blocked" : "notAContact"),
     peer.hotline && createElement("aside", {}, createText("hotlineCallerText")),
-    createButton("call", () => dial(context, peer), "primary", createIcon("call")),
-    createButton("callWithheld", () => dial(context, peer, true)),
+    wasWithheld && createElement("aside", {}, createText("withheldCallText")),
+    ...(wasWithheld
+      ? [
+          createButton("callWithheld", () => dial(context, peer, true), "primary", createIcon("call")),
+          createButton("call", () => dial(context, peer)),
+        ]
+      : [
+          createButton("call", () => dial(context, peer), "primary", createIcon("call")),
+          createButton("callWithheld", () => dial(context, peer, true)),
+        ]),
     !isContact
       ? createForm("saveContact", saveContact, createField("name", { value: peer.displayName, maxlength: `${maxNameLength}` }))
       : createButton("removeContact", removeContact),

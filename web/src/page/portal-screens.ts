@@ -44,7 +44,7 @@ export function buildPortalsScreen(view: View, context?: Context): Screen {
 }
 
 function describeStoredLinks({ view, session, member }: Context): Child[] {
-  const removeLinks = () => view.runAction(() => session.removePortalLinks(member.profile));
+  const removeLinks = () => view.askForConfirmation({ action: "portalsRemove" });
   const { state, usesUnlistedPortals } = member.phone.status;
   return [
     createElement(

@@ -36,13 +36,13 @@ export class Ringer {
   }
 
   setState(state: AudioCallState | undefined): void {
-    if (state === this.#state) return;
+    if (state === this.#state || !this.isAudible) return;
     this.#state = state;
     clearInterval(this.#vibrationTimer);
     void this.#context?.close();
     this.#context = undefined;
     const tone = state && tones[state];
-    if (!tone || !this.isAudible) return;
+    if (!tone) return;
 
     const context = new AudioContext();
     const buffer = context.createBuffer(1, tone.periodSeconds * context.sampleRate, context.sampleRate);

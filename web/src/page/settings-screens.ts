@@ -31,7 +31,7 @@ export function createSettings({ view, session, member }: Context): Child[] {
     hasPassphrase
       ? createButton("lockNow", () => view.runAction(() => app.lock()))
       : createButton("lockSet", () => view.openDialog({ name: "lock" })),
-    hasPassphrase && createButton("lockRemove", () => view.runAction(() => app.setPassword(undefined))),
+    hasPassphrase && createButton("lockRemove", () => view.askForConfirmation({ action: "lockRemove" })),
     createButton("export", () => view.openDialog({ name: "export" })),
     createButton("operatorOpen", () => view.openDialog({ name: "signIn" })),
     createPortalsButton(view),

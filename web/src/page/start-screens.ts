@@ -25,12 +25,22 @@ export function buildPhaseScreen(view: View): Screen {
   switch (app.phase) {
     case "locked": {
       const unlock = (fields: FormData) => view.runAction(() => app.unlock(String(fields.get("password"))));
-      return buildStartScreen("locked", "unlockTitle", createForm("unlock", unlock, createField("password", { type: "password" })), wipeButton);
+      const lockButton = createButton("lockNow", () => view.runAction(() => app.lock()));
+      return buildStartScreen(
+        "locked",
+        app.isUnlockedElsewhere ? "elsewhereTitle" : "unlockTitle",
+        app.isUnlockedElsewhere && createElement("aside", {}, createText("unlockedElsewhere"), lockButton),
+        createForm("unlock", unlock, createField("password", { type: "password" })),
+        wipeButton,
+      );
     }
     case "elsewhere":
       return buildStartScreen("elsewhere", "elsewhereTitle", createText("elsewhereText"), createButton("useHere", openSession, "primary"));
     case "failed":
       return buildStartScreen("failed", "failedTitle", createText("failedText"), createButton("retry", openSession, "primary"), wipeButton);
+    case "erasing":
+    case "erased":
+      return { name: app.phase, children: [createTitle(translate(app.phase)), app.phase === "erasing" && createText("erasingText")] }; // The logo may need the web host.
     default:
       return buildStartScreen("loading", "loading");
   }

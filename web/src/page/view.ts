@@ -2,12 +2,17 @@ import type { Peer } from "@vanterra/mist";
 import { describeError, isStringKey, type StringKey, translate } from "../strings.ts";
 import type { App } from "./app.ts";
 import { type Child, createControl, createElement, createIcon, createTitle, updateChildren } from "./dom.ts";
+import { TapGuard } from "./tap-guard.ts";
 
 export type Tab = "contacts" | "history" | "settings";
 
+export type Confirmation = { action: "historyClear" | "lockRemove" | "portalsRemove" } | { action: "removeContact"; contactName: string };
+
 /** A screen that covers the current tab, until the user goes back. */
 export type Dialog =
-  { name: "add" | "share" | "lock" | "export" | "import" | "wipe" | "traceable" | "portals" | "signIn" } | { name: "person"; peer: Peer };
+  | { name: "add" | "share" | "lock" | "export" | "import" | "wipe" | "traceable" | "portals" | "signIn" }
+  | { name: "person"; peer: Peer; wasWithheld?: boolean }
+  | ({ name: "confirmation" } & Confirmation);
 
 export interface Screen {
   /** A screen with another name takes the focus. */
@@ -32,6 +37,7 @@ export class View {
   readonly #main = document.querySelector("main") as HTMLElement;
   readonly #notice = document.getElementById("notice") as HTMLElement;
   readonly #announcement = document.getElementById("announcement") as HTMLElement;
+  readonly #tapGuard = new TapGuard(this.#main);
   #noticeTimer: number | undefined;
   #isActionRunning = false;
 
@@ -52,6 +58,7 @@ export class View {
       this.#main,
       children.filter((child) => child instanceof Element),
     );
+    this.#tapGuard.recordLayout();
     if (isNew) {
       scrollTo(0, 0);
       this.#main.querySelector("h1")?.focus({ preventScroll: true });
@@ -69,6 +76,10 @@ export class View {
   openDialog(dialog: Dialog): void {
     if (!this.dialog) history.pushState(null, "");
     this.#navigate(dialog);
+  }
+
+  askForConfirmation(confirmation: Confirmation): void {
+    this.openDialog({ name: "confirmation", ...confirmation });
   }
 
   closeDialog(): void {

@@ -28,6 +28,8 @@ export class BackgroundPhone {
   readonly #shownAddresses = new Set<string>();
   #declinedAddresses: string[] = [];
   #activityTime = 0;
+  #isErased = false;
+  #takeover = new AbortController();
 
   constructor(registration: ServiceWorkerRegistration, notifications: Notifications, compileModule: () => Promise<WebAssembly.Module>) {
     this.#registration = registration;
@@ -58,8 +60,18 @@ export class BackgroundPhone {
     await this.run();
   }
 
+  /** Stops the phone at once. */
+  async handleErasure(): Promise<void> {
+    this.#isErased = true;
+    this.#takeover.abort();
+    this.#session?.client.close();
+    await this.#notifications.close();
+  }
+
   async #ownPhone(): Promise<"finished" | "owned_by_page"> {
     const takeover = new AbortController();
+    this.#takeover = takeover;
+    this.#isErased = false;
     const takenOver = new Promise<void>((resolve) => takeover.signal.addEventListener("abort", () => resolve()));
     const handleRequest = () => {
       takeover.abort();
@@ -71,10 +83,10 @@ export class BackgroundPhone {
     if (!ownership) return "owned_by_page";
     try {
       const session = await this.#openSession(ownership);
-      const member = await session.startPhone(true);
+      const member = !takeover.signal.aborted && (await session.startPhone(true));
       if (member) await Promise.race([this.#previewCalls(session, member.phone, takeover.signal), takenOver]);
     } catch {
-      await this.#notifications.showPossibleCall(); // The storage is locked or unreadable.
+      if (!this.#isErased) await this.#notifications.showPossibleCall(); // The storage is locked or unreadable.
     } finally {
       await this.#session?.close();
       ownership.release();

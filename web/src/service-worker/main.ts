@@ -1,3 +1,4 @@
+import { watchErasures } from "../erasure.ts";
 import { type CallChoice, Notifications } from "../notifications.ts";
 import { sleep } from "../timers.ts";
 import { BackgroundPhone } from "./background-phone.ts";
@@ -10,6 +11,8 @@ const pageRingMillis = 4000;
 
 const notifications = new Notifications(self.registration);
 const backgroundPhone = new BackgroundPhone(self.registration, notifications, () => WebAssembly.compileStreaming(fetchFile(WASM_PATH)));
+
+watchErasures(() => backgroundPhone.handleErasure());
 
 // A new build waits until every page of the old one has closed, so that a page and its worker always match.
 self.addEventListener("install", (event) => event.waitUntil(Promise.all([cacheFiles(), bypassWorker(event)])));

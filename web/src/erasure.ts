@@ -1,0 +1,35 @@
+import { EncryptedStorage } from "@vanterra/mist";
+import { Notifications } from "./notifications.ts";
+import { storageName } from "./session.ts";
+import { sleep } from "./timers.ts";
+
+/** Of the channel that announces an erasure, and of the Web Lock that the erasing page holds until its end. */
+const erasureName = "mist/erasure";
+/** The browser queues the removal of a service worker behind its check for an update, which a blocked web host stalls. */
+const cleanupTimeoutMillis = 2000;
+
+const channel = new BroadcastChannel(erasureName);
+
+/** `handleErasure` runs when another page starts to erase this device. It must stop using the identity at once. */
+export function watchErasures(handleErasure: () => void): void {
+  channel.onmessage = handleErasure;
+}
+
+export function waitForErasure(): Promise<void> {
+  return navigator.locks.request(erasureName, { mode: "shared" }, () => {});
+}
+
+async function removeServiceWorker(): Promise<void> {
+  const registration = await navigator.serviceWorker?.getRegistration();
+  const deleteCaches = async () => Promise.all((await caches.keys()).map((name) => caches.delete(name)));
+  await Promise.allSettled([registration && new Notifications(registration).close(), deleteCaches()]);
+  await Promise.race([registration?.unregister(), sleep(cleanupTimeoutMillis)]); // It also ends the push subscription.
+}
+
+/** Tells the other pages and the service worker, and erases all that the site has stored. It needs no network. */
+export function eraseDevice(): Promise<void> {
+  return navigator.locks.request(erasureName, async () => {
+    channel.postMessage(null);
+    await Promise.all([EncryptedStorage.wipe(storageName), removeServiceWorker().catch(console.warn)]);
+  });
+}
