@@ -37,4 +37,4 @@ of an identity is no longer 1, so its row has a flag that says that it needs no 
 What remains: a displaced device without a [tombstone](bugs/displaced-device-restores-itself.md) rings for new attempts until the holder returns, and the first login after a loss has no fence.
 
 The floor first applied only to takeovers. Seed 7318 of the explorer at 419a286b then had a new device log in without one, just after a loss. The empty group acknowledged version 2, and the earlier holder's restoration
-reverted that. The group cannot know that it would have refused the login, so an identity's first version now has the floor too (`TestAcknowledgedLoginWithoutTakeoverStandsAfterALossOfData`).
+reverted that. The group cannot know that it would have refused the login, so an identity's first version got the floor too. That let a `Resume` displace the holder, and [is undone](bugs/resume-displaces-after-loss.md).

@@ -202,7 +202,7 @@ func (l *Lighthouse) submitRegistration(now clock.Time, origin *requestContext, 
 	if l.calls.HasAttempts(&member.identity) {
 		l.shareRequest(now, origin)
 	}
-	// After a loss of data, a device's first login may replace another device without a takeover, and must stand all the same.
+	// The floor orders a takeover, and a device's first login, against the versions from before a loss of data.
 	if _, hasBinding := l.replica.Lookup(&member.identity); registration.Takeover || !hasBinding && registration.HeldVersion == 0 && !registration.Logout {
 		request.VersionFloor = l.replica.GetVersionFloor(&member.identity)
 	}

@@ -1,6 +1,10 @@
 package tombstone
 
-import "github.com/vanterra/mist/internal/protocol/codec"
+import (
+	"slices"
+
+	"github.com/vanterra/mist/internal/protocol/codec"
+)
 
 // eventKind is ordered: of two events with one version, the higher kind is the later.
 type eventKind uint8
@@ -57,7 +61,7 @@ func (s *Store) RecordDisplacement(id *[32]byte, device uint64, displacement Dis
 // RecordReturn notes at a lighthouse that device is logged in at the committed version of the identity id. It adds a
 // record only to cancel an earlier displacement or logout.
 func (s *Store) RecordReturn(id *[32]byte, device, version uint64) {
-	if latest := s.findLatestEvent(id, device); latest.kind > kindReturn && latest.Version < version {
+	if latest, _ := s.resolveLatestEvent(id, device); latest.kind > kindReturn && latest.Version < version {
 		s.addRecord(id, device, event{kindReturn, Displacement{Version: version}})
 	}
 }
@@ -76,7 +80,7 @@ func (s *Store) RecordLogout(id *[32]byte, device, version, history uint64) {
 
 // FindDisplacement returns at a lighthouse the latest displacement of device, unless that has registered since.
 func (s *Store) FindDisplacement(id *[32]byte, device uint64) Displacement {
-	if latest := s.findLatestEvent(id, device); latest.kind == kindDisplacement {
+	if latest, _ := s.resolveLatestEvent(id, device); latest.kind == kindDisplacement {
 		return latest.Displacement
 	}
 	return Displacement{}
@@ -86,7 +90,7 @@ func (s *Store) FindDisplacement(id *[32]byte, device uint64) Displacement {
 // that is not known to have logged out.
 func (s *Store) FindLogout(id *[32]byte, displacement Displacement) Logout {
 	for {
-		switch latest := s.findLatestEvent(id, displacement.Successor); {
+		switch latest, _ := s.resolveLatestEvent(id, displacement.Successor); {
 		case latest.kind == kindLogout && latest.Version >= displacement.Version:
 			return Logout{displacement.Successor, latest.Version, latest.Successor}
 		case latest.kind == kindDisplacement && latest.Version > displacement.Version:
@@ -97,16 +101,72 @@ func (s *Store) FindLogout(id *[32]byte, displacement Displacement) Logout {
 	}
 }
 
-// findLatestEvent returns the zero event if device has no record.
-func (s *Store) findLatestEvent(id *[32]byte, device uint64) (latest event) {
+// HasRecord reports at a lighthouse whether device has been displaced, or has logged out after displacing another.
+func (s *Store) HasRecord(id *[32]byte, device uint64) bool {
+	latest, _ := s.resolveLatestEvent(id, device)
+	return latest.kind != 0
+}
+
+// HasLoggedOut reports at a lighthouse whether the latest event of device is a logout at heldVersion or later.
+func (s *Store) HasLoggedOut(id *[32]byte, device, heldVersion uint64) bool {
+	latest, _ := s.resolveLatestEvent(id, device)
+	return latest.kind == kindLogout && latest.Version >= heldVersion
+}
+
+// addRecord replaces the record of device, unless that has the same or a later event.
+func (s *Store) addRecord(id *[32]byte, device uint64, content event) {
+	previous, previousRecord := s.resolveLatestEvent(id, device)
+	if !content.isAfter(&previous) {
+		return
+	}
+	added := update{added: buildRecord(id, device, content, s.environment.ReadWallClock())}
+	if previous.kind != 0 {
+		added.removed = []record{previousRecord}
+	}
+	owner := deriveOwnerKey(id)
+	if content.kind == kindDisplacement {
+		added.owner = owner
+	}
+	s.recordDevice(owner, added.added.getIndex())
+	s.replaceOwnRecords(added)
+}
+
+// replaceOwnRecords applies change at a lighthouse, and queues it for the spines.
+func (s *Store) replaceOwnRecords(change update) {
+	s.applyUpdate(&change)
+	s.outbox.addOwnUpdate(change)
+}
+
+func (s *Store) applyUpdate(change *update) {
+	for index := range s.links {
+		s.links[index].removeUnconfirmed(append(slices.Clip(change.removed), change.added))
+	}
+	s.sets[s.self.Group] = s.sets[s.self.Group].removeRecords(change.removed).insertRecords(change.added)
+}
+
+// resolveLatestEvent returns the latest authentic event of device and its record, or the zero event. It removes the device's other
+// records, here and at the spines, so that the next lookup opens only one. Those come from a move, or from a spine that has
+// missed a removal.
+func (s *Store) resolveLatestEvent(id *[32]byte, device uint64) (latest event, latestRecord record) {
 	if len(s.sets) == 0 {
-		return latest
+		return latest, latestRecord
 	}
 	secret := deriveSecret(id, device)
+	var candidates []record
 	for set := range s.iterateOwnSets {
-		if found := set.findLatestEvent(secret); found.isAfter(&latest) {
-			latest = found
+		candidates = append(candidates, set.selectPrefix(secret[:indexSize])...)
+	}
+	for _, candidate := range candidates {
+		opened := candidate.openEvent(secret)
+		if opened.isAfter(&latest) || opened.kind != 0 && !latest.isAfter(&opened) && compareAges(&candidate, &latestRecord) > 0 {
+			latest, latestRecord = opened, candidate
 		}
 	}
-	return latest
+	if obsolete := slices.DeleteFunc(candidates, func(r record) bool { return r == latestRecord }); len(obsolete) > 0 && latest.kind != 0 {
+		s.applyUpdate(&update{added: latestRecord, removed: obsolete})
+		for removed := range slices.Chunk(obsolete, bulkBatchSize) {
+			s.outbox.addBulkUpdate(update{added: latestRecord, removed: removed})
+		}
+	}
+	return latest, latestRecord
 }

@@ -71,7 +71,7 @@ func (s *Store) sendOption(l *link, option byte) bool {
 func (s *Store) handleFetchFrame(sender *link, payload []byte) bool {
 	switch isSpine := s.self.Level == topology.Spine; {
 	case isSpine && codec.HasOption(payload, optionFetch):
-		if !s.sendBatch(sender, nil) {
+		if !s.sendBuckets(sender) {
 			break // The lighthouse retries.
 		}
 		if sender.sentBucketCount < bucketCount {

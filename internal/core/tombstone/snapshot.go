@@ -10,10 +10,7 @@ import (
 func (s *Store) Export() (exported map[topology.GroupID][]byte, size int) {
 	exported = make(map[topology.GroupID][]byte, len(s.sets))
 	for group, set := range s.sets {
-		encoded := make([]byte, 0, len(set)*recordSize)
-		for index := range set {
-			encoded = append(encoded, set[index][:]...)
-		}
+		encoded := encodeRecords(set)
 		exported[group], size = encoded, size+len(encoded)
 	}
 	return exported, size
@@ -22,11 +19,8 @@ func (s *Store) Export() (exported map[topology.GroupID][]byte, size int) {
 // Import adds the records of a result of Export, for the groups that the view has.
 func (s *Store) Import(exported map[topology.GroupID][]byte) {
 	for group, encoded := range exported {
-		if !slices.ContainsFunc(s.links, func(l link) bool { return l.group == group }) {
-			continue
-		}
-		for ; len(encoded) >= recordSize; encoded = encoded[recordSize:] {
-			s.sets[group] = s.sets[group].insertRecord(record(encoded))
+		if slices.ContainsFunc(s.links, func(l link) bool { return l.group == group }) {
+			s.sets[group] = s.sets[group].insertRecords(decodeRecords(encoded)...)
 		}
 	}
 }

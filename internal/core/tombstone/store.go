@@ -15,18 +15,16 @@ const (
 	// optionType is that of the optional field that holds one record. A control frame consists only of these.
 	optionType = codec.OptionBit | 0x38
 	optionSize = 2 + recordSize
-	// A link carries about batchSize old records and at most batchSize new ones per batchInterval.
+	// A link carries about batchSize old records per batchInterval.
 	batchInterval = time.Second
 	batchSize     = 64
 	// maxReceivedCount bounds the records of one neighbor per batchInterval, because control frames have the highest priority.
-	maxReceivedCount = 8 * batchSize
+	// A frame counts as at least minFrameCost records, because it costs a pass over the set.
+	maxReceivedCount = 64 * batchSize
+	minFrameCost     = 16
 	// bucketCount is the number of values of a record's first byte.
 	bucketCount = 256
 )
-
-// DeliveryDelay is the time in which a lighthouse's new record reaches the spines, unless more than batchSize records wait.
-// It covers the next batch, and a retransmission on the link.
-const DeliveryDelay = batchInterval + 300*time.Millisecond
 
 // Store holds the records of a lighthouse's group, or at a spine those of all groups. It sends them on each new link between
 // the two levels, and a lighthouse also sends each record that it builds.
@@ -35,8 +33,10 @@ type Store struct {
 	self        topology.Router
 	sets        map[topology.GroupID]recordSet
 	links       []link
-	unsent      []record
-	batchTime   clock.Time
+	outbox      outbox
+	// ownerDevices holds the devices for which this process has built a record, the latest last.
+	ownerDevices map[ownerKey][]recordIndex
+	batchTime    clock.Time
 	// fetchDeadline is clock.Never until the first FetchRecords.
 	fetchDeadline clock.Time
 	receivedCount uint64
@@ -57,7 +57,7 @@ type link struct {
 
 // NewStore returns the empty store of the spine or lighthouse view.Self.
 func NewStore(environment node.Environment, view *topology.View) *Store {
-	s := &Store{environment: environment, fetchDeadline: clock.Never}
+	s := &Store{environment: environment, fetchDeadline: clock.Never, ownerDevices: map[ownerKey][]recordIndex{}}
 	s.SetView(view)
 	return s
 }
@@ -92,11 +92,12 @@ func (s *Store) findLink(neighbor topology.RouterID) *link {
 	return nil
 }
 
-func (s *Store) addRecord(id *[32]byte, device uint64, content event) {
-	added := buildRecord(id, device, content, s.environment.ReadWallClock())
-	s.sets[s.self.Group] = s.sets[s.self.Group].insertRecord(added)
-	if len(s.unsent) < maxRecordCount {
-		s.unsent = append(s.unsent, added)
+func (l *link) removeUnconfirmed(removed []record) {
+	if len(l.unconfirmed) == 0 {
+		return
+	}
+	if l.unconfirmed = l.unconfirmed.removeRecords(removed); len(l.unconfirmed) == 0 {
+		l.unconfirmed = nil
 	}
 }
 
@@ -113,7 +114,7 @@ func (s *Store) iterateOwnSets(yield func(recordSet) bool) {
 // GetReceivedCount returns how many records the spines have sent that were new to this lighthouse.
 func (s *Store) GetReceivedCount() uint64 { return s.receivedCount }
 
-// HandleFrame returns false unless frame holds records or belongs to FetchRecords. It ignores any other optional fields after them.
+// HandleFrame returns false unless frame holds records, confirms them or belongs to FetchRecords. It ignores unknown optional fields after records.
 func (s *Store) HandleFrame(frame *node.Frame) bool {
 	if frame.Class != wire.ClassControl {
 		return false
@@ -122,49 +123,66 @@ func (s *Store) HandleFrame(frame *node.Frame) bool {
 	if sender == nil {
 		return false
 	}
-	if !startsWithRecord(frame.Payload) {
+	isSpine := s.self.Level == topology.Spine
+	added, unread := splitRecords(frame.Payload, optionType)
+	if len(added) == 0 {
+		if id := codec.GetUint32Option(frame.Payload, optionBatchID); id != 0 && !isSpine {
+			s.outbox.finishBatch(id)
+			return true
+		}
 		return s.handleFetchFrame(sender, frame.Payload)
 	}
 	s.environment.Metrics.GetEventCounter("tombstones_received").Inc()
-	for unread := frame.Payload; startsWithRecord(unread); unread = unread[optionSize:] {
-		if sender.receivedCount >= maxReceivedCount {
-			s.environment.Metrics.CountDrop("tombstone_rate")
-			break
+	removed, unread := splitRecords(unread, optionRemoval)
+	freeCount, count := max(maxReceivedCount-sender.receivedCount, 0), len(added)+len(removed)
+	sender.receivedCount += min(max(count, minFrameCost), freeCount)
+	if count > freeCount {
+		s.environment.Metrics.CountDrop("tombstone_rate")
+		added, removed, unread = added[:min(len(added), freeCount)], nil, nil
+	}
+	switch {
+	case len(added) == 0:
+	case isSpine:
+		s.sets[sender.group] = s.sets[sender.group].mergeRecords(added).removeRecords(removed).evictRecords()
+		if id := codec.GetUint32Option(unread, optionBatchID); id != 0 {
+			s.sendPayload(sender, appendBatchID(nil, id))
 		}
-		sender.receivedCount++
-		if received := record(unread[2:optionSize]); s.self.Level == topology.Spine {
-			s.sets[sender.group] = s.sets[sender.group].insertRecord(received)
-		} else if !received.isFromFutureWeek(s.environment.ReadWallClock()) { // It would evict authentic records until that week.
-			s.insertFromSpine(sender, received)
-		}
+	default:
+		s.insertFromSpine(sender, added)
 	}
 	return true
 }
 
-// insertFromSpine adds received to the group's set once two spines have sent it.
-func (s *Store) insertFromSpine(sender *link, received record) {
-	confirmed := s.sets[sender.group]
-	s.sets[sender.group] = confirmed // The key marks a store that has records.
-	_, isConfirmed := confirmed.findPrefix(received[:])
-	if _, isRepeated := sender.unconfirmed.findPrefix(received[:]); isConfirmed || isRepeated {
-		return
+// splitRecords returns the records of the optional fields of recordOption at the start of payload, and the rest of payload.
+func splitRecords(payload []byte, recordOption byte) (records []record, rest []byte) {
+	for ; len(payload) >= optionSize && payload[0] == recordOption && payload[1] == recordSize; payload = payload[optionSize:] {
+		records = append(records, record(payload[2:]))
 	}
-	for index := range s.links {
-		other := &s.links[index]
-		if other.unconfirmed, isConfirmed = other.unconfirmed.removeRecord(received); isConfirmed {
-			if len(other.unconfirmed) == 0 {
-				other.unconfirmed = nil
-			}
-			s.sets[sender.group] = confirmed.insertRecord(received)
-			return
-		}
-	}
-	sender.unconfirmed = sender.unconfirmed.insertRecord(received)
-	s.receivedCount++
+	return records, payload
 }
 
-func startsWithRecord(payload []byte) bool {
-	return len(payload) >= optionSize && payload[0] == optionType && payload[1] == recordSize
+// insertFromSpine adds each of received to the group's set once two spines have sent it.
+func (s *Store) insertFromSpine(sender *link, received []record) {
+	set, wallTime := s.sets[sender.group], s.environment.ReadWallClock()
+	received = slices.DeleteFunc(received, func(r record) bool {
+		// A record of a future week would evict authentic ones until then.
+		return r.isFromFutureWeek(wallTime) || set.contains(r) || sender.unconfirmed.contains(r)
+	})
+	var confirmed []record
+	for index := range s.links {
+		other, start := &s.links[index], len(confirmed)
+		received = slices.DeleteFunc(received, func(r record) bool {
+			isConfirmed := other.unconfirmed.contains(r)
+			if isConfirmed {
+				confirmed = append(confirmed, r)
+			}
+			return isConfirmed
+		})
+		other.removeUnconfirmed(confirmed[start:])
+	}
+	s.sets[sender.group] = set.insertRecords(confirmed...) // The key marks a store that has records.
+	sender.unconfirmed = sender.unconfirmed.insertRecords(received...)
+	s.receivedCount += uint64(len(received))
 }
 
 // Advance sends the due batches, and returns when it must run again. That time does not date any frame.
@@ -172,22 +190,23 @@ func (s *Store) Advance(now clock.Time) clock.Time {
 	if len(s.sets) == 0 {
 		return clock.Never
 	}
-	if now >= s.batchTime {
+	isBatchDue := now >= s.batchTime
+	if isBatchDue {
 		s.batchTime = now.Add(batchInterval - time.Duration(now)%batchInterval)
-		count := min(len(s.unsent), batchSize)
 		for index := range s.links {
 			s.links[index].receivedCount = 0
-			s.sendBatch(&s.links[index], s.unsent[:count])
+			s.sendBuckets(&s.links[index])
 		}
-		s.unsent = slices.Delete(s.unsent, 0, count)
 	}
-	return s.batchTime
+	return min(s.batchTime, s.sendUpdates(now, isBatchDue))
 }
 
-// sendBatch sends newRecords and the next buckets. Routers start at different buckets, so that their batches add up.
-func (s *Store) sendBatch(l *link, newRecords []record) (isSent bool) {
+func isUsable(peer node.Peer) bool { return peer.Connected && peer.StartTime != clock.Never }
+
+// sendBuckets sends the next buckets. Routers start at different buckets, so that their batches add up.
+func (s *Store) sendBuckets(l *link) (isSent bool) {
 	peer := s.environment.Network.GetPeer(l.neighbor)
-	if !peer.Connected || peer.StartTime == clock.Never {
+	if !isUsable(peer) {
 		return false
 	}
 	if peer.StartTime != l.startTime {
@@ -199,11 +218,17 @@ func (s *Store) sendBatch(l *link, newRecords []record) (isSent bool) {
 		bucket := []byte{byte(int(s.self.ID)*stride + l.sentBucketCount)}
 		payload = appendRecords(appendRecords(payload, s.sets[l.group].selectPrefix(bucket)), l.unconfirmed.selectPrefix(bucket))
 	}
-	if payload = appendRecords(payload, newRecords); payload != nil && !s.environment.Network.Send(l.neighbor, wire.ClassControl, clock.Never, payload) {
+	return payload == nil || s.sendPayload(l, payload)
+}
+
+// sendPayload makes the link send all buckets again if it fails.
+func (s *Store) sendPayload(l *link, payload []byte) (isSent bool) {
+	network := s.environment.Network
+	isSent = isUsable(network.GetPeer(l.neighbor)) && network.Send(l.neighbor, wire.ClassControl, clock.Never, payload)
+	if !isSent {
 		l.sentBucketCount = 0
-		return false
 	}
-	return true
+	return isSent
 }
 
 func appendRecords(payload []byte, records []record) []byte {

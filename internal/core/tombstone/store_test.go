@@ -61,25 +61,30 @@ func buildSet(count int) (set recordSet) {
 	return set
 }
 
+// findVersion returns the version of the displacement of device at a lighthouse that has s.
+func (s recordSet) findVersion(device uint64) uint64 {
+	store, _ := startLighthouseStore()
+	store.sets[lighthouse.Group] = slices.Clone(s)
+	return store.FindDisplacement(testID, device).Version
+}
+
 func TestAlteredRecordHasNoEffect(t *testing.T) {
-	secret := deriveSecret(testID, 1)
 	original := buildTombstone(1, 7, testTime)
-	require.EqualValues(t, 9, recordSet{original}.insertRecord(buildTombstone(1, 9, testTime)).findLatestEvent(secret).Version)
-	require.Zero(t, recordSet{original}.findLatestEvent(deriveSecret(testID, 2)))
+	require.EqualValues(t, 9, recordSet{original}.insertRecords(buildTombstone(1, 9, testTime)).findVersion(1))
+	require.Zero(t, recordSet{original}.findVersion(2))
 	for offset := range tagOffset {
 		altered := original
 		altered[offset] ^= 0x80
-		require.Zero(t, recordSet{altered}.findLatestEvent(secret), "offset %d", offset)
+		require.Zero(t, recordSet{altered}.findVersion(1), "offset %d", offset)
 	}
 }
 
 func TestFullSetKeepsTheLatestWeeks(t *testing.T) {
 	const week = secondsPerWeek * time.Second
-	earlier, later := deriveSecret(testID, maxRecordCount), deriveSecret(testID, maxRecordCount+1)
-	set := buildSet(maxRecordCount).insertRecord(buildTombstone(maxRecordCount+1, 7, testTime.Add(week))).insertRecord(buildTombstone(maxRecordCount, 7, testTime.Add(-week)))
+	set := buildSet(maxRecordCount).insertRecords(buildTombstone(maxRecordCount+1, 7, testTime.Add(week))).insertRecords(buildTombstone(maxRecordCount, 7, testTime.Add(-week)))
 	require.Len(t, set, maxRecordCount)
-	require.NotZero(t, set.findLatestEvent(later))
-	require.Zero(t, set.findLatestEvent(earlier))
+	require.NotZero(t, set.findVersion(maxRecordCount+1))
+	require.Zero(t, set.findVersion(maxRecordCount))
 }
 
 func TestSpineSendsAllRecordsInSmallBatchesOnlyToTheirGroup(t *testing.T) {

@@ -3,7 +3,6 @@
 package tombstone
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -19,8 +18,11 @@ const (
 	tagOffset  = indexSize + crypt.SIVOverhead + eventSize
 	weekOffset = tagOffset + tagSize
 	recordSize = weekOffset + 2
-	// maxRecordCount bounds the records of one lighthouse group.
-	maxRecordCount = 1 << 14
+	// maxRecordCount bounds the records that one lighthouse group has built, and maxImportedCount those that moves have brought it.
+	maxRecordCount   = 1 << 14
+	maxImportedCount = 3 * maxRecordCount
+	// importedFlag marks the latter in the field of the week.
+	importedFlag   = 1 << 15
 	secondsPerWeek = 7 * 24 * 60 * 60
 )
 
@@ -58,79 +60,51 @@ func buildRecord(id *[32]byte, device uint64, content event, wallTime time.Time)
 	if content.kind == kindDisplacement {
 		tag = deriveSuccessorTag(id, content.Successor)
 	}
-	return record(binary.BigEndian.AppendUint16(append(sealed, tag[:]...), uint16(wallTime.Unix()/secondsPerWeek)))
+	return record(binary.BigEndian.AppendUint16(append(sealed, tag[:]...), uint16(wallTime.Unix()/secondsPerWeek)&^importedFlag))
+}
+
+// recordIndex is the part that all records of a device share.
+type recordIndex [indexSize]byte
+
+func (r *record) getIndex() recordIndex { return recordIndex(r[:]) }
+
+func (r *record) getWeek() uint16 { return binary.BigEndian.Uint16(r[weekOffset:]) &^ importedFlag }
+
+func (r *record) isImported() bool { return binary.BigEndian.Uint16(r[weekOffset:])&importedFlag != 0 }
+
+func (r *record) withWeekField(field uint16) record {
+	changed := *r
+	binary.BigEndian.PutUint16(changed[weekOffset:], field)
+	return changed
+}
+
+// openEvent returns the zero event unless r is an authentic record of secret.
+func (r *record) openEvent(secret deviceSecret) (opened event) {
+	key := crypt.NewSIVKey(new(crypt.Key(secret)))
+	plaintext, isAuthentic := key.Open(make([]byte, 0, eventSize), 0, r[indexSize:tagOffset])
+	if !isAuthentic || !codec.Parse(plaintext, opened.transcode) {
+		return event{}
+	}
+	return opened
+}
+
+func encodeRecords(records []record) []byte {
+	encoded := make([]byte, 0, len(records)*recordSize)
+	for index := range records {
+		encoded = append(encoded, records[index][:]...)
+	}
+	return encoded
+}
+
+// decodeRecords ignores a partial record at the end of encoded.
+func decodeRecords(encoded []byte) (records []record) {
+	for ; len(encoded) >= recordSize; encoded = encoded[recordSize:] {
+		records = append(records, record(encoded))
+	}
+	return records
 }
 
 // isFromFutureWeek reports whether r states a week after the one that follows wallTime's.
 func (r *record) isFromFutureWeek(wallTime time.Time) bool {
-	return int64(binary.BigEndian.Uint16(r[weekOffset:])) > wallTime.Unix()/secondsPerWeek+1
-}
-
-// compareAges orders records by week. It is a total order, so all routers evict the same record.
-func compareAges(a, b record) int {
-	if order := bytes.Compare(a[weekOffset:], b[weekOffset:]); order != 0 {
-		return order
-	}
-	return bytes.Compare(a[indexSize:], b[indexSize:])
-}
-
-// recordSet is sorted by bytes, so it keeps no order of arrival.
-type recordSet []record
-
-// findPrefix returns the index of the first record that is not below prefix.
-func (s recordSet) findPrefix(prefix []byte) (index int, isFound bool) {
-	return slices.BinarySearchFunc(s, prefix, func(r record, prefix []byte) int { return bytes.Compare(r[:len(prefix)], prefix) })
-}
-
-// selectPrefix returns the records that start with prefix.
-func (s recordSet) selectPrefix(prefix []byte) []record {
-	start, _ := s.findPrefix(prefix)
-	end := start
-	for end < len(s) && bytes.HasPrefix(s[end][:], prefix) {
-		end++
-	}
-	return s[start:end]
-}
-
-// insertRecord returns s with added, and without its oldest record if it would exceed maxRecordCount.
-func (s recordSet) insertRecord(added record) recordSet {
-	index, isFound := s.findPrefix(added[:])
-	if isFound {
-		return s
-	}
-	if s = slices.Insert(s, index, added); len(s) > maxRecordCount {
-		s, _ = s.removeRecord(slices.MinFunc(s, compareAges))
-	}
-	return s
-}
-
-// removeRecord returns s without removed.
-func (s recordSet) removeRecord(removed record) (remaining recordSet, isFound bool) {
-	index, isFound := s.findPrefix(removed[:])
-	if isFound {
-		s = slices.Delete(s, index, index+1)
-	}
-	return s, isFound
-}
-
-func (s recordSet) hasSuccessor(tag successorTag) bool {
-	for index := range s {
-		if successorTag(s[index][tagOffset:]) == tag {
-			return true
-		}
-	}
-	return false
-}
-
-// findLatestEvent returns the latest event among the authentic records of secret, or the zero event.
-func (s recordSet) findLatestEvent(secret deviceSecret) (latest event) {
-	for _, candidate := range s.selectPrefix(secret[:indexSize]) {
-		var found event
-		key := crypt.NewSIVKey(new(crypt.Key(secret)))
-		plaintext, isAuthentic := key.Open(make([]byte, 0, eventSize), 0, candidate[indexSize:tagOffset])
-		if isAuthentic && codec.Parse(plaintext, found.transcode) && found.isAfter(&latest) {
-			latest = found
-		}
-	}
-	return latest
+	return int64(r.getWeek()) > wallTime.Unix()/secondsPerWeek+1
 }

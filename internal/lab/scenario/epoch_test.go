@@ -92,18 +92,3 @@ func TestAttemptThatRangBeforeALossOfDataDoesNotRingAfterAStepOfAllClocksAndARes
 	require.Equal(t, []string{holder.Name}, getRingNames(call))
 	require.Equal(t, []string{"unconfirmed"}, getReportStates(call))
 }
-
-// The empty group cannot know that it would have refused this login.
-func TestAcknowledgedLoginWithoutTakeoverStandsAfterALossOfData(t *testing.T) {
-	t.Parallel()
-	network, alice, holder := startPair(t)
-	suspendPhone(t, network, holder)
-	wipeGroupOf(network, holder)
-	successor := holder.AddDevice()
-	successor.LoginWithoutTakeover()
-	network.WaitUntil(successor.IsRegistered)
-	holder.Wake()
-	network.Run(time.Minute)
-	require.True(t, holder.IsOffline(), "the acknowledged login is reverted")
-	requireRing(t, network, alice, successor)
-}

@@ -59,7 +59,7 @@ type Request struct {
 	IsRefresh bool
 	// Takeover permits the request to replace another device.
 	Takeover bool
-	// VersionFloor is the least version that the request writes. It is a result of GetVersionFloor, or zero.
+	// VersionFloor is a result of GetVersionFloor, or zero. The leader replaces it by the least version that the request writes.
 	VersionFloor uint64
 	// VersionOffset is random and below VersionOffsetLimit. It is added to a version that starts a tenure or equals
 	// VersionFloor, because a row would otherwise show how often its phone has registered, as after the loss of a portal.

@@ -306,6 +306,9 @@ func (r *Replica) handleRoleChange(now clock.Time) {
 // this replica.
 func (r *Replica) applyEntry(now clock.Time, entry *raftpb.Entry) {
 	r.store.markApplied(entry)
+	if chunk := getEntrySection(entry, sectionTombstones); chunk != nil {
+		r.group.tombstones.ImportChunk(chunk)
+	}
 	rows := getEntryRows(entry)
 	bounds := make([]clearBounds, 0, len(rows)/rowSize)
 	for row, token := range iterateRows(rows) {

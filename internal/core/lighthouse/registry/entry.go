@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
+	"github.com/vanterra/mist/internal/core/tombstone"
 )
 
 // sectionKind is the type of one part of a Raft entry. An entry is a sequence of sections in ascending order of their kinds, each
@@ -21,6 +22,8 @@ const (
 	sectionInboxSweep
 	// sectionInboxImport is the inboxes of a chunk of a move.
 	sectionInboxImport
+	// sectionTombstones is the tombstones of a chunk of a move. Members keep them only in memory, and at the spines.
+	sectionTombstones
 )
 
 // appendSection appends a section to the data of an entry, unless body is empty.
@@ -54,6 +57,8 @@ func isSectionValid(kind sectionKind, body []byte) bool {
 		return err == nil
 	case sectionInboxImport:
 		return inbox.AreInboxesValid(body, func(inbox.Key) bool { return true })
+	case sectionTombstones:
+		return tombstone.IsChunkValid(body)
 	default:
 		return false
 	}
@@ -73,9 +78,12 @@ func iterateSections(entry *raftpb.Entry) iter.Seq2[sectionKind, []byte] {
 }
 
 // getEntryRows returns the sectionRows of a valid entry, or nil.
-func getEntryRows(entry *raftpb.Entry) []byte {
+func getEntryRows(entry *raftpb.Entry) []byte { return getEntrySection(entry, sectionRows) }
+
+// getEntrySection returns the body of a section of a valid entry, or nil.
+func getEntrySection(entry *raftpb.Entry, expected sectionKind) []byte {
 	for kind, body := range iterateSections(entry) {
-		if kind == sectionRows {
+		if kind == expected {
 			return body
 		}
 	}
@@ -98,6 +106,7 @@ func (s *store) applyToInboxes(entry *raftpb.Entry) {
 			s.state.SweepCursor = sweepCursor{IsKnown: true, NextStep: (sweep.Step + 1) % inbox.SweepStepCount}
 		case sectionInboxImport:
 			s.inboxes.ApplyImport(position, body)
+		case sectionTombstones:
 		}
 	}
 	s.inboxes.MarkApplied(position)

@@ -44,6 +44,8 @@ type usage struct {
 	staleClearTime clock.Time
 	// groupClearTime is the clearBounds.group of the latest version that came from an entry.
 	groupClearTime clock.Time
+	// nextGapTime is the earliest time of the next request that skips versions.
+	nextGapTime clock.Time
 	// acknowledgedVersion is the latest version whose fence this replica has seen pass.
 	acknowledgedVersion uint64
 }
@@ -85,7 +87,7 @@ func (u *usageLog) get(index rowIndex) (usage, bool) {
 	if entry, found := u.previous.Lookup(index); found {
 		return entry, true
 	}
-	return usage{distantPast, distantPast, distantPast, distantPast, 0}, false
+	return usage{distantPast, distantPast, distantPast, distantPast, distantPast, 0}, false
 }
 
 func (u *usageLog) recordInvite(now clock.Time, index rowIndex) {
@@ -129,6 +131,11 @@ func (u *usageLog) recordRow(now clock.Time, index rowIndex, change change, isFi
 		// Until the spines have the tombstone, a loss of all disks would let that device restore its binding.
 		entry, _ := u.get(index)
 		entry.staleClearTime = max(entry.staleClearTime, now.Add(tombstone.DeliveryDelay))
+		u.current.Set(index, entry)
+	}
+	if change.versionGap > TakeoverVersionGap {
+		entry, _ := u.get(index)
+		entry.nextGapTime = now.Add(getGapDuration(change.versionGap))
 		u.current.Set(index, entry)
 	}
 	own := u.recordChange(index, change)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/core/tombstone"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -13,7 +14,7 @@ import (
 )
 
 // This is the move rule: the target of a move acquires a slot only after the source has committed its release,
-// and has then sent all its rows and inboxes of the slot. A slot's moves run in the order of the view's history, and a
+// and has then sent all its rows and inboxes of the slot, and all its tombstones. A slot's moves run in the order of the view's history, and a
 // group accepts messages about a slot only from the other party of a move.
 
 // moveKind is the kind of a message between the leaders of two groups.
@@ -30,9 +31,11 @@ const (
 	moveConfirmation
 	// moveInboxChunk carries inboxes of released slots, and is otherwise like a moveChunk.
 	moveInboxChunk
+	// moveTombstoneChunk carries tombstones of any slot. Its receipt waits until a spine has confirmed them to the target.
+	moveTombstoneChunk
 )
 
-// moveMessage is a frame between two groups. Rows follow it in a moveChunk, and inboxes in a moveInboxChunk.
+// moveMessage is a frame between two groups. The body of a chunk follows it.
 type moveMessage struct {
 	Version uint8
 	Kind    moveKind
@@ -52,8 +55,10 @@ type moveMessage struct {
 // moveEntry is a Raft entry that awaits its proposal: rows of codes, of revocations or of a move, and inboxes, and then a record for each of slots.
 type moveEntry struct {
 	rows, inboxes []byte
-	slots         []int
-	records       []slotRecord
+	// tombstones is nil unless the entry holds them.
+	tombstones *tombstoneImport
+	slots      []int
+	records    []slotRecord
 	// rowCount includes the records.
 	rowCount int
 }
@@ -78,6 +83,9 @@ type mover struct {
 	// receipts wait until the queue of entries is short, which paces the source.
 	receipts   []moveMessage
 	reviewTime clock.Time
+	// tombstoneImports holds the chunks of tombstones that have no receipt yet, and exportedTombstones what each target has confirmed.
+	tombstoneImports   []*tombstoneImport
+	exportedTombstones map[topology.Move]tombstone.Exported
 	// slotChangeCount is the table's after the latest applied entry.
 	slotChangeCount uint64
 	frame           []byte
@@ -87,6 +95,7 @@ func newMover(group *group, scheduler *scheduler, ownership *ownership, losses *
 	return &mover{
 		environment: group.environment, scheduler: scheduler, ownership: ownership, table: ownership.store.table, group: group, spineLinks: &group.spineLinks,
 		id: drawNonzero(group.environment.Random), proposedVersions: map[int]uint64{}, losses: losses, reviewTime: distantPast,
+		exportedTombstones: map[topology.Move]tombstone.Exported{},
 	}
 }
 
@@ -101,6 +110,7 @@ func (m *mover) advance(now clock.Time) {
 		m.reviewMoves(now)
 	}
 	m.advanceExports(now)
+	m.finishTombstoneImports(now)
 	m.sendReceipts(now)
 	m.scheduler.requestAdvance(now, m.reviewTime)
 }
@@ -128,6 +138,9 @@ func (m *mover) reviewMoves(now clock.Time) {
 		queries[index].Slots.add(slot)
 	}
 	m.exports = slices.DeleteFunc(m.exports, func(export *slotExport) bool { return !m.isNextMove(export.move, &export.slots) })
+	if len(queries) == 0 {
+		clear(m.exportedTombstones)
+	}
 	for index := range queries {
 		query := &queries[index]
 		m.sendMessage(now, query, nil)
@@ -154,7 +167,7 @@ func (m *mover) handleMessage(now clock.Time, from *topology.Router, message *mo
 	switch {
 	case !isIncoming && !isOutgoing:
 		m.environment.Metrics.CountDrop("registry_other_move")
-	case (message.Kind == moveChunk || message.Kind == moveInboxChunk) && isIncoming:
+	case (message.Kind == moveChunk || message.Kind == moveInboxChunk || message.Kind == moveTombstoneChunk) && isIncoming:
 		m.importChunk(now, message, body)
 	case message.Kind == moveReceipt && isOutgoing:
 		m.handleReceipt(now, message)
@@ -271,7 +284,12 @@ func (m *mover) takeEntry(entryIndex uint64) []byte {
 		record.recoveryCount, record.entryIndex = m.ownership.store.state.RecoveryCount, entryIndex
 		entry.rows = appendSlotRow(entry.rows, entry.slots[index], record)
 	}
-	return appendSection(appendSection(nil, sectionRows, entry.rows), sectionInboxImport, entry.inboxes)
+	data := appendSection(appendSection(nil, sectionRows, entry.rows), sectionInboxImport, entry.inboxes)
+	if entry.tombstones != nil {
+		entry.tombstones.entryIndex = entryIndex
+		data = appendSection(data, sectionTombstones, entry.tombstones.chunk)
+	}
+	return data
 }
 
 // recordAppliedRows must be called after each applied entry, and reports whether a slot record has changed.

@@ -20,7 +20,7 @@ const exportInboxSize = 2 << 20
 
 // slotExport sends the rows of some slots to the leader of a move's target, in rounds. The first round
 // copies them while the source serves. The source then releases the slots, sends their inboxes, and then the rows that
-// have changed. No change follows the release, so the target may import the inboxes in any order, and repeatedly.
+// have changed. A round of the tombstones that the target lacks precedes the release, and another follows it. No change follows the release, so the target may import the inboxes in any order, and repeatedly.
 type slotExport struct {
 	move  topology.Move
 	slots slotSet
@@ -37,6 +37,7 @@ type slotExport struct {
 	// inboxes holds the chunks of a round that has no rows, and is otherwise nil.
 	inboxes        *inboxRanges
 	hasSentInboxes bool
+	tombstones     tombstoneExport
 }
 
 // startExport selects some of candidates, unless move has an export. Released slots go first, because nobody serves them.
@@ -108,6 +109,9 @@ func (m *mover) advanceExport(now clock.Time, export *slotExport) {
 		if !isReleased && m.losses.getUnsettledLoss() != distantPast {
 			return // A member of the target that restarts could date the loss only by its wall clock.
 		}
+		if !m.advanceTombstoneExport(now, export, isReleased) {
+			return
+		}
 		if !isReleased {
 			for slot := range export.slots.iterateSlots() {
 				m.proposeSlotState(slot, export.move, slotReleased)
@@ -130,6 +134,10 @@ func (m *mover) sendChunk(now clock.Time, export *slotExport, header chunkHeader
 	}
 	for slot := range export.slots.iterateSlots() {
 		message.LossAge = min(message.LossAge, now.Sub(m.losses.getLatestLoss(now, slot)))
+	}
+	if chunks := export.tombstones.chunks; chunks != nil {
+		message.Kind = moveTombstoneChunk
+		return m.sendMessage(now, message, func(buffer []byte) []byte { return append(buffer, chunks[header.ChunkIndex]...) })
 	}
 	if export.inboxes == nil {
 		indexes := export.indexes[int(header.ChunkIndex)*chunkRowCount:]

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
+	"github.com/vanterra/mist/internal/core/tombstone"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -12,10 +13,13 @@ import (
 // maxReceiptCount bounds the chunks that a leader has queued and not answered. It drops further ones.
 const maxReceiptCount = 8 * transferWindow
 
-// countChunkRows returns the number of rows in the body of a chunk, and whether it holds only rows or inboxes of the chunk's slots.
+// countChunkRows returns the number of rows in the body of a chunk, and whether it holds only tombstones, or rows or inboxes of the chunk's slots.
 func countChunkRows(chunk *moveMessage, body []byte) (rowCount int, isValid bool) {
 	if chunk.Kind == moveInboxChunk {
 		return 0, inbox.AreInboxesValid(body, func(key inbox.Key) bool { return chunk.Slots.contains(int(key.Slot)) })
+	}
+	if chunk.Kind == moveTombstoneChunk {
+		return 0, tombstone.IsChunkValid(body)
 	}
 	if !areRowsValid(body) {
 		return 0, false
@@ -29,7 +33,7 @@ func countChunkRows(chunk *moveMessage, body []byte) (rowCount int, isValid bool
 	return rowCount, true
 }
 
-// importChunk queues the rows or inboxes of a chunk, and after the last one the acquisition of its slots.
+// importChunk queues the body of a chunk, and after the last one the acquisition of its slots.
 func (m *mover) importChunk(now clock.Time, chunk *moveMessage, body []byte) {
 	rowCount, isValid := countChunkRows(chunk, body)
 	if !isValid {
@@ -44,6 +48,11 @@ func (m *mover) importChunk(now clock.Time, chunk *moveMessage, body []byte) {
 	for slot := range chunk.Slots.iterateSlots() {
 		m.proposeSlotState(slot, chunk.Move, slotReleased)
 	}
+	receipt := moveMessage{Kind: moveReceipt, Move: chunk.Move, Chunk: chunk.Chunk, ReceiverID: m.id}
+	if chunk.Kind == moveTombstoneChunk {
+		m.importTombstones(&receipt, body)
+		return
+	}
 	if rowCount > 0 {
 		entry := m.reserveRows(rowCount)
 		entry.rows = append(entry.rows, body...)
@@ -56,7 +65,7 @@ func (m *mover) importChunk(now clock.Time, chunk *moveMessage, body []byte) {
 		}
 		return
 	}
-	m.receipts = append(m.receipts, moveMessage{Kind: moveReceipt, Move: chunk.Move, Chunk: chunk.Chunk, ReceiverID: m.id})
+	m.receipts = append(m.receipts, receipt)
 }
 
 func (m *mover) mayImport(chunk *moveMessage) bool {
@@ -67,7 +76,7 @@ func (m *mover) mayImport(chunk *moveMessage) bool {
 	}
 	// Spines that lack the new topology have no link to a new group. One member of each spine group suffices as a detour.
 	reachesSpines := chunk.IsReleased || m.spineLinks.groupCount >= chunk.SpineGroupCount
-	return reachesSpines && len(m.receipts) < maxReceiptCount && m.isNextMove(chunk.Move, &chunk.Slots)
+	return reachesSpines && len(m.receipts)+len(m.tombstoneImports) < maxReceiptCount && m.isNextMove(chunk.Move, &chunk.Slots)
 }
 
 func (m *mover) sendReceipts(now clock.Time) {

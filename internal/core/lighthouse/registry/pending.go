@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vanterra/mist/internal/core/tombstone"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
@@ -38,6 +39,8 @@ type pendingRequest struct {
 	groupClearTime clock.Time
 	// moveClearTime is the same for the group that served the slot before this one.
 	moveClearTime clock.Time
+	// tombstoneTime is when the leader next checks whether a spine has confirmed the identity's tombstones.
+	tombstoneTime clock.Time
 	// noticeTime is when Committed is reported if the fence is pending, or clock.Never once it has been.
 	noticeTime clock.Time
 
@@ -70,7 +73,7 @@ func (p *pendingRequest) addBounds(now clock.Time, memberIndex int, bounds clear
 func (r *registrar) addPending(batch *batch, request *Request, binding *Binding, displaced Route) *pendingRequest {
 	pending := &pendingRequest{
 		request: *request, version: binding.Version, tenure: binding.Tenure, isFirst: binding.isFirst, isRestored: binding.isRestored,
-		displaced: displaced, groupClearTime: clock.Never, batch: batch, batchIndex: len(batch.requests),
+		displaced: displaced, groupClearTime: clock.Never, tombstoneTime: distantPast, batch: batch, batchIndex: len(batch.requests),
 	}
 	for memberIndex := range pending.clearTimes {
 		pending.clearTimes[memberIndex] = clock.Never
@@ -97,7 +100,7 @@ func (r *registrar) removePending(pending *pendingRequest) {
 // reschedule must be called after a change of the request's clear times or notice time.
 func (r *registrar) reschedule(pending *pendingRequest) {
 	if pending.isCommitted {
-		pending.dueTime = min(pending.getFenceTime(), pending.noticeTime)
+		pending.dueTime = min(max(pending.getFenceTime(), pending.tombstoneTime), pending.noticeTime)
 		heap.Fix(&r.timers, pending.heapIndex)
 	}
 }
@@ -133,11 +136,16 @@ func (r *registrar) commitBatch(now clock.Time, entryIndex uint64, ownBounds []c
 // reportDueRequests reports the fences that have passed and those that take long. It requires a lease.
 func (r *registrar) reportDueRequests(now clock.Time) {
 	for len(r.timers) > 0 && now >= r.timers[0].dueTime {
-		if pending := r.timers[0]; now >= pending.getFenceTime() {
+		switch pending := r.timers[0]; {
+		case now < max(pending.getFenceTime(), pending.tombstoneTime):
+			r.reportPending(now, pending, Committed)
+		case r.group.tombstones.IsDelivering((*[32]byte)(&pending.request.Identity)):
+			// An acknowledgment at the confirmation itself would show that spine the region of the takeover.
+			pending.tombstoneTime = now.Add(tombstone.DeliveryDelay)
+			r.reschedule(pending)
+		default:
 			r.reportPending(now, pending, Acknowledged)
 			r.removePending(pending)
-		} else {
-			r.reportPending(now, pending, Committed)
 		}
 	}
 	if len(r.timers) > 0 {

@@ -176,12 +176,12 @@ func (r *registrar) evaluateRequest(now clock.Time, request *Request, batch *bat
 		if binding.Incarnation != request.Incarnation && binding.Presence != PresenceSuspended {
 			displaced = binding.Route
 		}
-		if request.Takeover || request.VersionFloor != 0 {
-			inheritedFloor := getVersionFloor(r.group.epochs.GetInheritedTime())
-			request.VersionFloor = max(request.VersionFloor, inheritedFloor, r.group.findDisplacement(&request.Identity, request.Device).Version)
-		}
+		request.VersionFloor = r.getLeastVersion(request)
 		binding.isRestored = binding.isRestored && r.mover.losses.isRestorationRecent(now, request.Identity.GetSlot())
 		binding = request.buildBinding(&binding)
+		if r.isGapPremature(now, request, index, &previous, &binding) {
+			return true // A queued takeover could outlast its deadline, so the phone must retransmit it.
+		}
 	} else if usage, _ := r.usage.get(index); usage.acknowledgedVersion == binding.Version {
 		r.reportResult(now, request, Acknowledged, Route{})
 		return true
@@ -197,6 +197,28 @@ func (r *registrar) evaluateRequest(now clock.Time, request *Request, batch *bat
 		r.handleProposal(now, request, &previous, &binding)
 	}
 	return true
+}
+
+// getLeastVersion completes the VersionFloor of request with what the spines have returned.
+func (r *registrar) getLeastVersion(request *Request) uint64 {
+	floor := max(request.VersionFloor, getVersionFloor(r.group.epochs.GetInheritedTime()))
+	switch {
+	case request.Takeover:
+		return max(floor, r.group.findDisplacement(&request.Identity, request.Device).Version)
+	case request.VersionFloor != 0:
+		return getFirstVersion(floor)
+	default:
+		return 0
+	}
+}
+
+// isGapPremature reports whether request, by replacing previous with next, would skip versions before usage.nextGapTime.
+func (r *registrar) isGapPremature(now clock.Time, request *Request, index rowIndex, previous, next *Binding) bool {
+	if previous.Version == 0 || request.isAheadOf(previous) || next.Version-previous.Version <= TakeoverVersionGap {
+		return false
+	}
+	usage, _ := r.usage.get(index)
+	return now < usage.nextGapTime
 }
 
 // getProposedBinding returns the Version, Tenure and isRestored of id at the end of the log. Version is zero if id has no binding.

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -13,6 +14,20 @@ import (
 // getVersionFloor returns a version that outranks every version from before wallTime.
 func getVersionFloor(wallTime time.Time) uint64 {
 	return min(uint64(max(wallTime.Unix(), 0)), maxHeldVersion/2/DeviceVersionGap) * DeviceVersionGap
+}
+
+// getGapDuration returns how long an identity may skip no further versions after it has skipped versionGap. That is a tenth more than
+// the version floor needs for the same distance, so no sequence of takeovers outruns the floor after a later loss.
+func getGapDuration(versionGap uint64) time.Duration {
+	return time.Duration(min(versionGap, DeviceVersionGap)) * (time.Second + time.Second/10) / DeviceVersionGap
+}
+
+// getFirstVersion returns the version of a login without takeover for an identity that has no binding. That binding may have been lost, and
+// only a takeover may displace its device. The version is therefore below versionFloor, and falls by more than TakeoverVersionGap with each
+// second by which the floor rises, so every version from before a loss outranks it.
+func getFirstVersion(versionFloor uint64) uint64 {
+	const versionsPerSecond = 1 << 18
+	return min(versionFloor, (1<<32-min(versionFloor/DeviceVersionGap, math.MaxUint32))*versionsPerSecond)
 }
 
 // raiseVersionFloor must be called at the start, and at each forced recovery.

@@ -90,6 +90,8 @@ type change struct {
 	displaced Route
 	// displacedDevice is the device of the previous version if it differs, and otherwise zero.
 	displacedDevice uint64
+	// versionGap is the difference from the previous version of a binding, or zero if there was none.
+	versionGap uint64
 	// isLogin is set if the row's device was not logged in before, and isLogout if a logout has replaced a stored binding.
 	isLogin, isLogout bool
 }
@@ -111,7 +113,10 @@ func (t *table) merge(incoming *row, token *push.SealedToken) (rowIndex, change)
 		return index, change{}
 	}
 	effect := change{isNewVersion: true, isNewTenure: stored.getTenure() != incoming.getTenure()}
-	if stored.isBinding() && incoming.isBinding() && effect.isNewTenure && incoming.getVersion()-stored.getVersion() > TakeoverVersionGap {
+	if stored.isBinding() && incoming.isBinding() {
+		effect.versionGap = incoming.getVersion() - stored.getVersion()
+	}
+	if effect.isNewTenure && effect.versionGap > TakeoverVersionGap {
 		if previous := t.getBinding(index); previous.Presence != PresenceSuspended && previous.Incarnation != incoming.getBinding().Incarnation {
 			effect.displaced = previous.Route
 		}

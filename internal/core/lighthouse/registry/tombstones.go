@@ -9,18 +9,16 @@ import (
 
 // HandleSpineFrame returns false unless frame, from a spine, holds tombstones or an epoch.
 func (r *Replica) HandleSpineFrame(now clock.Time, frame *node.Frame) bool {
-	if r.group.epochs.HandleFrame(now, frame, r.group.floorClock.readTime) {
-		r.scheduler.hasWork = true
-		return true
-	}
-	return r.group.tombstones.HandleFrame(frame)
+	isHandled := r.group.epochs.HandleFrame(now, frame, r.group.floorClock.readTime) || r.group.tombstones.HandleFrame(frame)
+	r.scheduler.hasWork = r.scheduler.hasWork || isHandled
+	return isHandled
 }
 
 // recordTombstones notes how the merge of incoming has changed which device is logged in.
 func (g *group) recordTombstones(incoming *row, change *change) {
 	id, device, version := (*[32]byte)(incoming.getID()), incoming.getDevice(), incoming.getVersion()
 	if change.displacedDevice != 0 {
-		// Rapid takeovers put versions ahead of the clock, and so above the floor after a loss of data.
+		// Rapid takeovers under an earlier release have put versions ahead of the clock, and so above the floor after a loss of data.
 		nextFloor := getVersionFloor(g.floorClock.readTime()) + DeviceVersionGap
 		g.tombstones.RecordDisplacement(id, change.displacedDevice, tombstone.Displacement{Version: version, CappedVersion: min(version, nextFloor), Successor: device})
 	}
@@ -77,6 +75,9 @@ func (r *registrar) findLostDisplacement(request *Request, binding *Binding) (di
 func (r *registrar) lookupBinding(request *Request) (Binding, rowIndex) {
 	binding, index, _ := r.table.lookup(&request.Identity)
 	if displacement, isLost := r.findLostDisplacement(request, &binding); isLost && !request.IsRefresh && binding.Version < displacement.CappedVersion {
+		if binding.Incarnation != 0 && !r.group.tombstones.HasRecord((*[32]byte)(&request.Identity), binding.Device) {
+			return binding, index // That device has logged in since the loss.
+		}
 		// In any history after that of the logout, a device may have logged in without a tombstone.
 		logout := r.group.tombstones.FindLogout((*[32]byte)(&request.Identity), displacement)
 		if logout.Version != 0 && (logout.History == uint64(r.group.store.history) || r.group.epochs.MayBePreviousHistory(logout.History)) {
@@ -86,9 +87,14 @@ func (r *registrar) lookupBinding(request *Request) (Binding, rowIndex) {
 	return binding, index
 }
 
-// findRefusalOrDisplacement is Request.findRefusal, but also refuses a device whose displacement the table has lost.
+// findRefusalOrDisplacement is Request.findRefusal, but also refuses a device whose displacement or logout the table has lost.
 func (r *registrar) findRefusalOrDisplacement(request *Request, binding *Binding) Outcome {
 	if _, isLost := r.findLostDisplacement(request, binding); isLost {
+		return Superseded
+	}
+	// A device that has logged out has no binding to restore.
+	replacesOtherDevice := !request.Takeover && request.isAheadOf(binding) && binding.Incarnation != 0 && binding.Device != request.Device
+	if replacesOtherDevice && r.group.tombstones.HasLoggedOut((*[32]byte)(&request.Identity), request.Device, request.HeldVersion) {
 		return Superseded
 	}
 	return request.findRefusal(binding)

@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vanterra/mist/internal/lab/simnet"
@@ -26,6 +27,8 @@ type holder struct {
 	devices       map[*simnet.Phone]uint64
 	// commitTimes is keyed by device, and holds the first reply that shows a commit.
 	commitTimes map[uint64]time.Duration
+	// substitutes holds the devices that have logged in without takeover after a loss, until device has restored its binding.
+	substitutes []uint64
 }
 
 func (o *Oracle) getHolder(member *simnet.Identity) *holder {
@@ -58,13 +61,19 @@ func (h *holder) hasOutlastedLoss(lossTime time.Duration) bool {
 }
 
 // addAcknowledgment ignores a device that has restored its binding without a takeover or a logout. A device that has never
-// held the identity restores nothing: an emptied group cannot tell its login from that of a new identity.
+// held the identity restores nothing: an emptied group cannot tell its login from that of a new identity. It does not
+// replace the holder either.
 func (h *holder) addAcknowledgment(now time.Duration, p *simnet.Phone) {
 	device := h.devices[p]
 	requestTime := max(h.logoutTime, h.takeoverTimes[device])
 	isFirstLogin := h.commitTimes[device] > max(p.Identity.LossTime, h.startTime)
-	if device != h.device && (isFirstLogin || !h.hasOutlastedLoss(p.Identity.LossTime) || requestTime > h.startTime-maxAcknowledgmentDelay) {
-		h.device, h.startTime = device, now
+	switch {
+	case device == h.device:
+		h.substitutes = nil
+	case isFirstLogin && h.device != 0 && requestTime < p.Identity.LossTime:
+		h.substitutes = append(h.substitutes, device)
+	case !h.hasOutlastedLoss(p.Identity.LossTime) || requestTime > h.startTime-maxAcknowledgmentDelay:
+		h.device, h.startTime, h.substitutes = device, now, nil
 	}
 }
 
@@ -72,7 +81,7 @@ func (h *holder) addAcknowledgment(now time.Duration, p *simnet.Phone) {
 // its tenure, and so rings at the commit.
 func (o *Oracle) checkRingingDevice(p *simnet.Phone) {
 	h, lossTime := o.getHolder(p.Identity), p.Identity.LossTime
-	if device := h.devices[p]; device != h.device && h.hasOutlastedLoss(lossTime) && h.takeoverTimes[device] <= max(lossTime, h.startTime) {
+	if device := h.devices[p]; device != h.device && !slices.Contains(h.substitutes, device) && h.hasOutlastedLoss(lossTime) && h.takeoverTimes[device] <= max(lossTime, h.startTime) {
 		o.network.AddViolation(RuleDisplacedRing, "%s rings after a loss of data, although another device has held its identity since %s", p, h.startTime)
 	}
 }

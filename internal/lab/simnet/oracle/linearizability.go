@@ -23,14 +23,20 @@ const (
 	versionOffsetLimit = 1024
 	// minVersionFloor is less than the floor of any leader, which is its Unix boot time times deviceVersionGap.
 	minVersionFloor = 1_000_000_000 * deviceVersionGap
+	// firstVersionStep divides the floor of a first login without takeover, which is below minVersionFloor.
+	firstVersionStep = 1 << 18
 )
 
 // findVersionFloor returns the floor from which version may have resulted, or zero.
 func findVersionFloor(version uint64) uint64 {
-	if version < minVersionFloor || version%deviceVersionGap >= versionOffsetLimit {
+	step := uint64(deviceVersionGap)
+	if version < minVersionFloor {
+		step = firstVersionStep
+	}
+	if version < minVersionFloor/10 || version%step >= versionOffsetLimit {
 		return 0
 	}
-	return version - version%deviceVersionGap
+	return version - version%step
 }
 
 // registrations is the history of one binding, in the terms of registerModel.
@@ -240,7 +246,7 @@ func (r *registrations) addFloorWrites() []porcupine.Operation {
 		}
 		for _, floor := range floors {
 			w.floor = floor.version
-			if (floor.incarnation == w.incarnation || floor.tenure == 0) && !isAdded[w] {
+			if (floor.incarnation == w.incarnation || floor.tenure == 0) && w.takeover == (w.floor >= minVersionFloor) && !isAdded[w] {
 				operation.Input, isAdded[w] = w, true
 				operations = append(operations, operation)
 			}
