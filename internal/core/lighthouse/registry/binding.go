@@ -40,7 +40,7 @@ type Binding struct {
 	keepsToken bool
 	// isFirst is set if the group has had no earlier version, which would need a fence.
 	isFirst bool
-	// isRestored is set if the binding shows a loss of the group's data, until a registration that no attempt from before can reach.
+	// isRestored is set if the binding shows a loss of the group's data, until no attempt from before that loss can be claimed.
 	isRestored bool
 }
 

@@ -33,7 +33,7 @@ func (r *Replica) HandleMoveFrame(now clock.Time, frame node.Frame) {
 		r.group.environment.Metrics.CountDrop("registry_malformed")
 	case r.leadership != nil && r.leadership.isCurrent:
 		r.scheduler.hasWork = true
-		r.leadership.mover.handleMessage(now, frame.From, &message, body)
+		r.leadership.mover.handleMessage(now, frame.From, &message, body, findContinuityReport(frame.Payload).Age)
 	}
 }
 
@@ -41,6 +41,10 @@ func (r *Replica) handleMessages(now clock.Time, peer *peer, payload []byte) err
 	header, messages, err := r.group.parseFrame(peer, payload)
 	if err == nil && r.group.isInSession(peer, &header) {
 		peer.status = &header.Status
+		state := &r.store.state
+		if r.consensus.isStarted() && !r.group.hasOtherHistory(peer) && header.RecoveryCount == state.RecoveryCount && header.Status.RecoveryTime == state.RecoveryTime {
+			r.losses.adoptContinuity(now, findContinuityReport(payload))
+		}
 	}
 	for err == nil && len(messages) > 0 && r.failure == nil {
 		var kind messageKind
@@ -152,7 +156,8 @@ func (r *Replica) replaceBoot(now clock.Time, peer *peer, boot uint64) {
 	}
 	r.rejoin.forgetBoot(peer)
 	r.demotion.forgetBoot(peer)
-	peer.boot, peer.challenge = boot, drawNonzero(r.group.environment.Random)
+	r.losses.recordPeerRestart(now, peer, r.lease.getStart())
+	peer.boot, peer.bootTime, peer.challenge = boot, now, drawNonzero(r.group.environment.Random)
 }
 
 // handleChunk merges a chunk of a snapshot.

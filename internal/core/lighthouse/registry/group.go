@@ -43,6 +43,8 @@ type group struct {
 	tombstones *tombstone.Store
 	epochs     *epoch.Client
 	frame      []byte
+	// appendOptions appends the optional fields that precede a frame to a peer.
+	appendOptions func(buffer []byte, now clock.Time, peer *peer) []byte
 }
 
 // peer is another member of the group.
@@ -61,6 +63,8 @@ type peer struct {
 
 	// boot is the only run of the peer whose messages are accepted, or zero.
 	boot uint64
+	// bootTime is when boot was accepted, or clock.Never.
+	bootTime clock.Time
 	// challenge is what another boot must echo to replace boot. It changes with boot, so a delayed
 	// hello cannot bring an earlier boot back.
 	challenge uint64
@@ -99,7 +103,7 @@ func newGroup(environment node.Environment, store *store, view *topology.View) *
 	g.epochs = epoch.NewClient(environment.Network)
 	g.raiseVersionFloor()
 	for index, router := range listPeerRouters(view) {
-		g.peers = append(g.peers, &peer{router: router, memberIndex: index + 1, challenge: drawNonzero(environment.Random)})
+		g.peers = append(g.peers, &peer{router: router, memberIndex: index + 1, bootTime: clock.Never, challenge: drawNonzero(environment.Random)})
 	}
 	return g
 }
@@ -212,7 +216,7 @@ func (g *group) flushOutbox(now clock.Time, peer *peer) {
 	if len(peer.outbox) > 0 && peer.link.isConnected {
 		header := frameHeader{protocolVersion, g.boot, peer.boot, g.store.state.RecoveryCount, g.buildStatus()}
 		header.Status.IsReceiverSpare = peer.isSpare
-		g.frame = appendFixed(g.frame[:0], &header)
+		g.frame = appendFixed(g.appendOptions(g.frame[:0], now, peer), &header)
 		g.frame = append(g.frame, peer.outbox...)
 		g.environment.Network.Send(peer.router.ID, wire.ClassControl, now.Add(timing.FrameLifetime), g.frame)
 		clear(g.frame)

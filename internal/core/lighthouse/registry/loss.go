@@ -1,10 +1,12 @@
 package registry
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
@@ -15,7 +17,7 @@ const ageRounding = timing.AgeStep + timing.RetainedTimeStep
 // lossHorizon dates the events that may have lost a claim: the start of the group's history, a forced recovery, either of those at
 // a slot's previous owner, and the loss that a restored binding shows. An attempt that began before one is never claimed.
 //
-// A member that took part in an event knows its time. Any other converts the stored Unix time, which it bounds by when it joined. Wall
+// A member that took part in an event knows its time. Any other converts the stored Unix time, which it bounds by continuityStart. Wall
 // clocks may have stepped since, so for a known loss it assumes that bound until it has settled.
 type lossHorizon struct {
 	store *store
@@ -23,6 +25,8 @@ type lossHorizon struct {
 
 	// joinTime is when this boot joined its group, after which no other history can have committed a claim.
 	joinTime clock.Time
+	// continuityStart is a time after which the group has lost no committed entry. It is joinTime, unless a peer reports an earlier one.
+	continuityStart clock.Time
 	// isFounder is set if this boot has started the history.
 	isFounder bool
 	// recoveryTime is when this boot has learned of the latest forced recovery, and isRecoverer is set if it took part.
@@ -39,7 +43,7 @@ type acquisition struct {
 }
 
 func newLossHorizon(group *group) *lossHorizon {
-	return &lossHorizon{store: group.store, group: group, joinTime: clock.Never, recoveryTime: distantPast, acquisitions: map[int]acquisition{}}
+	return &lossHorizon{store: group.store, group: group, joinTime: clock.Never, continuityStart: clock.Never, recoveryTime: distantPast, acquisitions: map[int]acquisition{}}
 }
 
 func (h *lossHorizon) recordSlotChange(now clock.Time, slot int, record slotRecord) {
@@ -78,7 +82,7 @@ func (h *lossHorizon) convertUnixTime(now clock.Time, unixTime uint32, latest cl
 func (h *lossHorizon) getHistoryStart(now clock.Time, slot int) clock.Time {
 	start := h.joinTime
 	if !h.isFounder {
-		start = h.convertUnixTime(now, h.store.history.getUnixTime(), h.joinTime)
+		start = h.convertUnixTime(now, h.store.history.getUnixTime(), min(h.joinTime, h.continuityStart))
 	}
 	return max(start, h.convertUnixTime(now, h.store.table.getSlotRecord(slot).lossTime, h.getAcquisitionTime(slot)))
 }
@@ -88,7 +92,7 @@ func (h *lossHorizon) getRecoveryTime(now clock.Time) clock.Time {
 	if h.isRecoverer {
 		return h.recoveryTime
 	}
-	return h.convertUnixTime(now, h.store.state.RecoveryTime, max(h.recoveryTime, h.joinTime))
+	return h.convertUnixTime(now, h.store.state.RecoveryTime, min(max(h.recoveryTime, h.joinTime), h.continuityStart))
 }
 
 // settle sets durableState.IsSettled when it is due, and returns when it must run again. The member must have joined.
@@ -96,12 +100,19 @@ func (h *lossHorizon) settle(now clock.Time) clock.Time {
 	if h.store.state.IsSettled {
 		return clock.Never
 	}
-	settlingTime := max(h.joinTime, h.recoveryTime).Add(clock.Stretch(timing.InboxIDRetention))
+	settlingTime := h.continuityStart.Add(clock.Stretch(timing.InboxIDRetention))
 	if now >= settlingTime {
+		h.markSettled()
+		return clock.Never
+	}
+	return settlingTime
+}
+
+func (h *lossHorizon) markSettled() {
+	if !h.store.state.IsSettled {
 		h.store.state.IsSettled = true
 		h.store.saveState()
 	}
-	return settlingTime
 }
 
 // getUnsettledLoss returns a time after any known loss that an attempt may still span, or distantPast. It uses no wall clock.
@@ -109,7 +120,7 @@ func (h *lossHorizon) getUnsettledLoss() clock.Time {
 	if state := &h.store.state; state.IsSettled || state.RecoveryTime == 0 && !h.group.epochs.HasPreviousHistory() {
 		return distantPast
 	}
-	return max(h.joinTime, h.recoveryTime)
+	return min(max(h.joinTime, h.recoveryTime), h.continuityStart)
 }
 
 // getLatestLoss returns a time after every loss of slot that the group knows of, or distantPast.
@@ -129,10 +140,13 @@ func (h *lossHorizon) getLostMinute(now, lossTime clock.Time) uint32 {
 	return inbox.GetUnixMinute(time.Unix(int64(h.getUnixTime(now, lossTime)), 0))
 }
 
-// isRestorationRecent reports whether an attempt from before the loss that a restored binding of slot shows can still arrive. The
-// members have restarted since that loss, or the slot has moved.
-func (h *lossHorizon) isRestorationRecent(now clock.Time, slot int) bool {
-	return now.Sub(h.getAcquisitionTime(slot)) < clock.Stretch(timing.InboxIDRetention)
+// isRestorationRelevant reports whether an attempt from before the loss that a restored binding of id shows can still arrive, or has a
+// pending record.
+func (h *lossHorizon) isRestorationRelevant(now clock.Time, id *identity.ID) bool {
+	lossTime := h.getSlotContinuityStart(now, id.GetSlot())
+	return now.Sub(lossTime) < clock.Stretch(timing.InboxIDRetention) || slices.ContainsFunc(h.store.inboxes.ListRecords(id), func(record inbox.Record) bool {
+		return record.Kind == inbox.KindCall && record.State == signaling.RecordPending && record.UnixMinute <= h.getLostMinute(now, lossTime)
+	})
 }
 
 // mayPrecedeLoss reports whether the attempt of change may have been claimed in a lost history. record is absent or pending.
@@ -143,7 +157,7 @@ func (h *lossHorizon) mayPrecedeLoss(now clock.Time, change *inbox.LoggedChange,
 	slot := change.Identity.GetSlot()
 	knownLoss := h.getRecoveryTime(now)
 	if isRestored {
-		knownLoss = max(knownLoss, h.getAcquisitionTime(slot))
+		knownLoss = max(knownLoss, h.getSlotContinuityStart(now, slot))
 	}
 	if change.Deadline == 0 {
 		return record.State == signaling.RecordPending && knownLoss != distantPast && record.UnixMinute <= h.getLostMinute(now, knownLoss)

@@ -160,7 +160,8 @@ func (m *mover) isNextMove(move topology.Move, slots *slotSet) bool {
 	return true
 }
 
-func (m *mover) handleMessage(now clock.Time, from *topology.Router, message *moveMessage, body []byte) {
+// handleMessage takes the Age of the frame's continuityReport as continuityAge.
+func (m *mover) handleMessage(now clock.Time, from *topology.Router, message *moveMessage, body []byte, continuityAge time.Duration) {
 	move, group := message.Move, m.ownership.view.Self.Group
 	isIncoming := move.Source == from.Group && move.Target == group
 	isOutgoing := move.Source == group && move.Target == from.Group
@@ -168,7 +169,7 @@ func (m *mover) handleMessage(now clock.Time, from *topology.Router, message *mo
 	case !isIncoming && !isOutgoing:
 		m.environment.Metrics.CountDrop("registry_other_move")
 	case (message.Kind == moveChunk || message.Kind == moveInboxChunk || message.Kind == moveTombstoneChunk) && isIncoming:
-		m.importChunk(now, message, body)
+		m.importChunk(now, message, body, continuityAge)
 	case message.Kind == moveReceipt && isOutgoing:
 		m.handleReceipt(now, message)
 	case message.Kind == moveQuery:
@@ -215,14 +216,15 @@ func (m *mover) acquireWithoutRows(now clock.Time, slot int, incoming topology.M
 			return
 		}
 	}
-	m.acquireSlot(now, slot, incoming, 0)
+	m.acquireSlot(now, slot, incoming, 0, 0)
 }
 
-// acquireSlot queues the acquisition of a slot whose claims were last lost at least lossAge ago.
-func (m *mover) acquireSlot(now clock.Time, slot int, move topology.Move, lossAge time.Duration) {
+// acquireSlot queues the acquisition of a slot whose claims were last lost at least lossAge ago, as far as its source knows, and
+// certainly not within continuityAge.
+func (m *mover) acquireSlot(now clock.Time, slot int, move topology.Move, lossAge, continuityAge time.Duration) {
 	if record := m.proposeSlotState(slot, move, slotAcquired); record != nil {
 		record.versionFloor = max(record.versionFloor, m.group.getCurrentVersionFloor())
-		record.lossTime = m.losses.getUnixTime(now, now.Add(-lossAge))
+		record.lossTime, record.continuityTime = m.losses.getUnixTime(now, now.Add(-lossAge)), m.losses.getUnixTime(now, now.Add(-continuityAge))
 	}
 }
 
@@ -234,7 +236,15 @@ func (m *mover) selectRoute(move topology.Move) (node.Route, bool) {
 // sendMessage sends message, followed by what appendBody appends unless that is nil. It returns the size.
 func (m *mover) sendMessage(now clock.Time, message *moveMessage, appendBody func([]byte) []byte) int {
 	message.Version = protocolVersion
-	m.frame = appendFixed(m.frame[:0], message)
+	m.frame = m.frame[:0]
+	if message.IsLast {
+		report := continuityReport{Age: maxContinuityAge}
+		for slot := range message.Slots.iterateSlots() {
+			report.Age = min(report.Age, now.Sub(m.losses.getSlotContinuityStart(now, slot)))
+		}
+		m.frame = appendContinuityReport(m.frame, report)
+	}
+	m.frame = appendFixed(m.frame, message)
 	if appendBody != nil {
 		m.frame = appendBody(m.frame)
 	}

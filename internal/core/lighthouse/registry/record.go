@@ -111,7 +111,7 @@ type durableState struct {
 	IsForced bool
 	// RecoveryTime is the Unix time of the latest forced recovery, or zero.
 	RecoveryTime uint32
-	// IsSettled is set once this member has outlasted every attempt from before the history's start and the latest forced recovery.
+	// IsSettled is set once a member has outlasted every attempt from before the history's start and the latest forced recovery.
 	IsSettled bool
 	// SweepCursor is that at AppliedIndex.
 	SweepCursor sweepCursor

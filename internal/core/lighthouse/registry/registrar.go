@@ -177,8 +177,8 @@ func (r *registrar) evaluateRequest(now clock.Time, request *Request, batch *bat
 			displaced = binding.Route
 		}
 		request.VersionFloor = r.getLeastVersion(request)
-		binding.isRestored = binding.isRestored && r.mover.losses.isRestorationRecent(now, request.Identity.GetSlot())
 		binding = request.buildBinding(&binding)
+		binding.isRestored = binding.isRestored && r.mover.losses.isRestorationRelevant(now, &request.Identity)
 		if r.isGapPremature(now, request, index, &previous, &binding) {
 			return true // A queued takeover could outlast its deadline, so the phone must retransmit it.
 		}

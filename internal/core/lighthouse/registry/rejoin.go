@@ -178,7 +178,7 @@ func (j *rejoin) dropAbsentReports() {
 // enterRecovery adopts a forced recovery at unixTime, which may have lost registrations and claims.
 func (j *rejoin) enterRecovery(now clock.Time, recoveryCount, unixTime uint32, isRecoverer bool) {
 	j.store.state.RecoveryCount, j.store.state.RecoveryTime, j.store.state.IsSettled = recoveryCount, unixTime, false
-	j.losses.recoveryTime, j.losses.isRecoverer = now, isRecoverer
+	j.losses.recoveryTime, j.losses.isRecoverer, j.losses.continuityStart = now, isRecoverer, max(j.losses.continuityStart, now)
 	j.wasIncluded = [memberCount]bool{}
 	j.demotion.cancelAll()
 	j.group.raiseVersionFloor()
@@ -229,7 +229,7 @@ func (j *rejoin) joinRaft(now clock.Time) error {
 		j.startForcedRecovery(now)
 	}
 	j.floor, j.helloTime, j.group.hasJoined = floor, distantPast, true
-	j.losses.joinTime, j.losses.isFounder = now, floor.Index == 0
+	j.losses.joinTime, j.losses.continuityStart, j.losses.isFounder = now, now, floor.Index == 0
 	j.usage.start(now, j.computeEarlierBootClearTime(now, term, floor))
 	if floor.Index == 0 {
 		term = max(term, j.store.history.getFirstTerm())

@@ -16,20 +16,21 @@ import (
 // Replica is one member of a lighthouse group. It implements node.Core. It has no protocol state of its
 // own: it passes events to the state machines below, each of which uses only those that precede it.
 type Replica struct {
-	scheduler  *scheduler
-	store      *store
-	usage      *usageLog
-	losses     *lossHorizon
-	ownership  *ownership
-	eraser     slotEraser
-	expiryScan expiryScan
-	list       installedList
-	group      *group
-	consensus  *consensus
-	demotion   *demotion
-	rejoin     *rejoin
-	election   *election
-	lease      *lease
+	scheduler       *scheduler
+	store           *store
+	usage           *usageLog
+	losses          *lossHorizon
+	ownership       *ownership
+	eraser          slotEraser
+	expiryScan      expiryScan
+	restorationScan restorationScan
+	list            installedList
+	group           *group
+	consensus       *consensus
+	demotion        *demotion
+	rejoin          *rejoin
+	election        *election
+	lease           *lease
 	// leadership is nil unless Raft is in the leader state.
 	leadership *leadership
 
@@ -67,6 +68,7 @@ func New(environment node.Environment, view *topology.View, storage Storage) (*R
 		ownership:          newOwnership(store, view),
 		eraser:             slotEraser{chunkTime: distantPast},
 		expiryScan:         expiryScan{scanTime: distantPast},
+		restorationScan:    restorationScan{scanTime: distantPast},
 		group:              group,
 		tombstoneScan:      tombstoneScan{chunkTime: distantPast, reportedVersions: map[rowIndex]uint64{}},
 		metrics:            newReplicaMetrics(environment.Metrics),
@@ -82,6 +84,7 @@ func New(environment node.Environment, view *topology.View, storage Storage) (*R
 	r.rejoin = newRejoin(r.consensus, r.scheduler, r.demotion, r.usage, r.losses)
 	r.election = newElection(r.consensus, r.scheduler, r.rejoin)
 	r.lease = newLease(r.election)
+	group.appendOptions = r.appendFrameOptions
 	return r, nil
 }
 
@@ -252,6 +255,7 @@ func (r *Replica) runSteps(now clock.Time) {
 	}
 	if r.lease.isHeld(now) {
 		r.scheduler.requestAdvance(now, r.eraser.advance(now, r.store, r.lease.getStart()), r.expiryScan.advance(now, r.store, r.list.entries, r.losses.readWallClock))
+		r.scheduler.requestAdvance(now, r.restorationScan.advance(now, r.store, r.losses))
 	}
 	r.store.advanceCheckpoint(now)
 	r.scheduler.requestAdvance(now, r.advanceSync(now))

@@ -45,6 +45,8 @@ type slotRecord struct {
 	versionFloor uint64
 	// lossTime is the Unix time of the latest loss of claims by an earlier owner, or zero.
 	lossTime uint32
+	// continuityTime is the Unix time after which no earlier owner has lost a claim, even without knowing it, or zero.
+	continuityTime uint32
 }
 
 func getSlotVersion(move uint64, state slotState) uint64 {
@@ -63,6 +65,7 @@ func appendSlotRow(buffer []byte, slot int, record slotRecord) []byte {
 		Version: record.version, Tenure: record.versionFloor, Device: uint64(record.owner), Incarnation: uint64(record.recoveryCount), RequestID: record.entryIndex,
 	}
 	binary.BigEndian.PutUint32(fields.Route.Key[:], record.lossTime)
+	binary.BigEndian.PutUint32(fields.Route.Key[4:], record.continuityTime)
 	return appendRow(buffer, &id, &fields)
 }
 
@@ -71,7 +74,7 @@ func (r *row) getSlotRecord() slotRecord {
 	fields := r.getBinding()
 	return slotRecord{
 		version: fields.Version, versionFloor: fields.Tenure, owner: topology.GroupID(fields.Device), recoveryCount: uint32(fields.Incarnation),
-		entryIndex: fields.RequestID, lossTime: binary.BigEndian.Uint32(fields.Route.Key[:]),
+		entryIndex: fields.RequestID, lossTime: binary.BigEndian.Uint32(fields.Route.Key[:]), continuityTime: binary.BigEndian.Uint32(fields.Route.Key[4:]),
 	}
 }
 

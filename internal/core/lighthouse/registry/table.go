@@ -42,6 +42,8 @@ type table struct {
 	// slots indexes the slot rows, and is nil until there is one.
 	slots           *[topology.SlotCount]slotRecord
 	slotChangeCount uint64
+	// mayHaveRestoredRows is set by a row with flagRestored, and reset by a restorationScan.
+	mayHaveRestoredRows bool
 }
 
 func newTable() *table {
@@ -135,6 +137,7 @@ func (t *table) merge(incoming *row, token *push.SealedToken) (rowIndex, change)
 	t.mergePushToken(index, incoming, token)
 	*stored = *incoming
 	stored[flagsOffset] &^= byte(flagTokenFollows | flagKeepsToken)
+	t.mayHaveRestoredRows = t.mayHaveRestoredRows || stored.hasFlag(flagRestored)
 	if stored.isSlotRow() {
 		t.indexSlotRow(stored)
 	}
