@@ -46,6 +46,8 @@ func (d driver) FlushState() error { return d.phone.store.flushState() }
 
 func (d driver) IsRenewing() bool { return d.phone.renewal.cancel != nil }
 
+func (d driver) IsReportPending() bool { return d.phone.isReportPending() }
+
 // runLifecycleOperation starts an operation, and cancels it if ctx ends before its result. It then waits for the profile,
 // because the process may exit next.
 func (p *Phone) runLifecycleOperation(ctx context.Context, start func(clock.Time, lifecycle.ResultHandler) *lifecycle.Operation) error {

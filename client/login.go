@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 
+	"github.com/vanterra/mist/internal/core/phone/lifecycle"
+	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 )
 
@@ -20,7 +22,7 @@ func (p *Phone) Login(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return p.runLifecycleOperation(ctx, p.lifecycle.Login)
+	return p.runLogin(ctx, p.lifecycle.Login)
 }
 
 // Resume is like [Phone.Login], but fails with ErrSuperseded if another device holds the identity. It
@@ -30,14 +32,28 @@ func (p *Phone) Resume(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return p.runLifecycleOperation(ctx, p.lifecycle.Resume)
+	return p.runLogin(ctx, p.lifecycle.Resume)
+}
+
+func (p *Phone) runLogin(ctx context.Context, start func(clock.Time, lifecycle.ResultHandler) *lifecycle.Operation) error {
+	return p.runLifecycleOperation(ctx, func(now clock.Time, handleResult lifecycle.ResultHandler) *lifecycle.Operation {
+		p.hotline.operator.isLoggingOut = false
+		return start(now, handleResult)
+	})
 }
 
 // Logout ends all calls and removes the registration, so that the network holds no route to this
 // device and sends it no push. It also works while the phone is suspended. If ctx ends first, the phone
-// keeps trying until it is closed or logs in.
+// keeps trying until it is closed or logs in. An operator's phone first takes up to a second to tell its hotline.
 func (p *Phone) Logout(ctx context.Context) error {
-	return p.runLifecycleOperation(ctx, p.lifecycle.Logout)
+	hasReported := p.reportLogout(ctx)
+	return p.runLifecycleOperation(ctx, func(now clock.Time, handleResult lifecycle.ResultHandler) *lifecycle.Operation {
+		if hasReported && !p.hotline.operator.isLoggingOut {
+			handleResult(lifecycle.ErrLogoutAbandoned)
+			return nil
+		}
+		return p.lifecycle.Logout(now, handleResult)
+	})
 }
 
 // reloadCertificate reads the profile, in which any process may have installed a renewed membership.

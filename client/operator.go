@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/core/phone/lifecycle"
@@ -72,10 +73,25 @@ type operator struct {
 	refreshTime, retryTime clock.Time
 	reportID               phone.CallID
 	isReporting            bool
-	// isClosing is set from Close on. Only startClosingReport sends a report then.
-	isClosing bool
+	// isClosing is set from Close on, and isLoggingOut from Logout to the next Login or Resume. Only startClosingReport
+	// sends a report then.
+	isClosing, isLoggingOut bool
+	// declines holds the referrals that the user has rejected in the last timing.OperatorDeclineMemory.
+	declines []decline
 	// err is why the hotline has refused the latest report.
 	err error
+}
+
+// decline names a rejected caller. The phone remembers it, because a hotline must not store the address, and may restart.
+type decline struct {
+	key hotline.Key
+	// address is zero for a withheld caller.
+	address Address
+	expiry  clock.Time
+}
+
+func (o *operator) hasDeclined(key hotline.Key, address Address) bool {
+	return slices.ContainsFunc(o.declines, func(d decline) bool { return d.key == key || !address.IsZero() && d.address.HasSameKey(address) })
 }
 
 // SetOperatorState signs in at a hotline, pauses or signs out. The state applies to the phone at once, and is kept in the
@@ -145,7 +161,7 @@ func (p *Phone) screenReferral(caller *phone.Caller, screening phone.Screening) 
 		return phone.ScreeningIgnore
 	case saved.State != OperatorAvailable:
 		return phone.ScreeningBusy
-	case screening == phone.ScreeningIgnore:
+	case screening == phone.ScreeningIgnore || p.hotline.operator.hasDeclined(hotline.ParseNote(caller.Referral.Note).Key, newPeer(*caller).Address):
 		return phone.ScreeningRefuse
 	default:
 		return screening
@@ -168,6 +184,9 @@ func (c *Call) recordReferredResult() {
 			saved.State, saved.Reason, saved.IsConfirmed = OperatorPaused, OperatorUnanswered, false
 		}
 	default:
+		if o := &c.phone.hotline.operator; c.result.Reason == ReasonDeclined {
+			o.declines = append(o.declines, decline{c.referralKey, c.peer.Address, clock.Now().Add(timing.OperatorDeclineMemory)})
+		}
 	}
 	c.phone.saveOperator(saved)
 }
@@ -200,7 +219,8 @@ func (p *Phone) isReportPending() bool {
 
 func (p *Phone) advanceOperator(now clock.Time) {
 	saved, o := &p.store.state.Operator, &p.hotline.operator
-	if saved.Hotline.IsZero() || o.isReporting || o.isClosing || now < o.retryTime {
+	o.declines = slices.DeleteFunc(o.declines, func(d decline) bool { return now >= d.expiry })
+	if saved.Hotline.IsZero() || o.isReporting || o.isClosing || o.isLoggingOut || now < o.retryTime {
 		return
 	}
 	report, isRinging := p.deriveReport()
@@ -245,8 +265,8 @@ func (p *Phone) handleReportVerdict(now clock.Time, report hotline.Report, verdi
 func (p *Phone) startClosingReport(now clock.Time) {
 	saved, o := &p.store.state.Operator, &p.hotline.operator
 	report, _ := p.deriveReport()
-	if p.store.state.Suspension == nil {
-		report.Presence = hotline.PresenceSignedOut
+	if p.store.state.Suspension == nil || o.isLoggingOut {
+		report.Presence, report.IsBusy = hotline.PresenceSignedOut, false
 	}
 	if saved.Hotline.IsZero() || p.options.PreviewCall != nil || p.getState() != lifecycle.StateOnline || saved.IsConfirmed && report == o.confirmed {
 		return
@@ -254,5 +274,22 @@ func (p *Phone) startClosingReport(now clock.Time) {
 	_, err := p.startRequest(now, saved.Hotline, hotline.Message{Kind: hotline.KindReport, Report: report}, func(clock.Time, hotline.Message, error) {
 		o.isReporting = false
 	})
-	o.isReporting = err == nil
+	o.isReporting, o.refreshTime = err == nil, 0
+}
+
+// reportLogout tells the hotline of an awake operator to send no caller, and waits briefly for its confirmation. It reports whether
+// it has set isLoggingOut.
+func (p *Phone) reportLogout(ctx context.Context) (hasReported bool) {
+	o := &p.hotline.operator
+	_ = p.runStep(func(now clock.Time) error { // The logout reports a closed phone.
+		if hasReported = presences[p.store.state.Operator.State] != hotline.PresenceSignedOut && p.getState() == lifecycle.StateOnline; hasReported {
+			o.isLoggingOut = true
+			p.startClosingReport(now)
+		}
+		return nil
+	})
+	if hasReported {
+		p.waitWhilePending(ctx, timing.CloseTimeout, func(clock.Time) bool { return o.isReporting && o.isLoggingOut })
+	}
+	return hasReported
 }

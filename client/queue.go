@@ -176,6 +176,8 @@ func (c *Call) handleHotlineMessage(now clock.Time, message hotline.Message) {
 		c.phone.core.SetCheckInterval(now, c.id, timing.GetQueueCheckInterval(q.position))
 		if len(message.Data) > 0 && q.attempt == nil {
 			c.callOperator(now, &message)
+		} else if attempt := q.attempt; len(message.Data) == 0 && attempt != nil && attempt.serial == message.Serial && !attempt.hasRung {
+			_ = c.phone.core.Cancel(now, attempt.id) // It fails only for an attempt that has an outcome, whose event follows.
 		}
 	case message.Kind == hotline.KindVerdict && message.Verdict == hotline.VerdictFull:
 		c.endInQueue(now, OutcomeBusy, ReasonQueueFull)
@@ -233,7 +235,7 @@ func (a *operatorAttempt) classifyFailure(reason phone.Reason) hotline.Result {
 		return hotline.ResultDeclined
 	case phone.ReasonCalleeBusy:
 		return hotline.ResultBusy
-	case phone.ReasonOverload:
+	case phone.ReasonOverload, phone.ReasonCancelled:
 		return hotline.ResultNetworkFailure
 	default:
 		if a.hasRung {

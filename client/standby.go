@@ -28,6 +28,13 @@ func (p *Phone) CheckRegistration(ctx context.Context) error {
 	return waitForSignal(ctx, registered)
 }
 
+// IsCutOffFrom reports whether the phone is online, and its portals have told that a cut separates it from the home of address.
+func (p *Phone) IsCutOffFrom(address Address) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.getState() == lifecycle.StateOnline && p.core.IsCutOffFrom(address.value.Home)
+}
+
 // RefreshFrom keeps an offline phone able to log in, as a hotline's standby must be. The phone adopts the directory of source, which
 // is another member's phone on the same machine, and renews its membership in the background while source is online. It never
 // registers. Call it periodically. The error is why a login would fail, as far as the two phones know.

@@ -73,6 +73,7 @@ type Hotline struct {
 	// operators is sorted. Neither they nor lastStandby wait for joinPacer.
 	operators   atomic.Pointer[[]string]
 	lastStandby atomic.Pointer[client.Address]
+	policy      policy
 
 	// mutex guards the fields below. It is never held during a call of the SDK.
 	mutex sync.Mutex
@@ -85,6 +86,8 @@ type Hotline struct {
 	lastSessionID queue.SessionID
 	replicas      []*replica
 	store         store
+	// isBlocked is the policy for the queue.
+	isBlocked func(address string) bool
 	// reachableTime is when the active instance last had evidence that its lighthouses work.
 	reachableTime time.Time
 	// takeoverErr is why the hotline's profile could not log in now, or nil.
@@ -116,6 +119,7 @@ func Open(config Config, operators []string) (*Hotline, error) {
 		return nil, errors.Join(err, h.phone.Close())
 	}
 	h.store.recordPresences(h.table.ListRecords())
+	h.adoptBook(config.Contacts.GetBook())
 	return h, nil
 }
 
@@ -145,7 +149,7 @@ func (h *Hotline) screenCall(caller client.Peer) client.Verdict {
 	switch book := h.config.Contacts.GetBook(); {
 	case caller.IsWithheld && book.RefuseWithheld:
 		return client.VerdictReject
-	case !caller.IsWithheld && book.IsBlocked(caller.Address):
+	case caller.IsWithheld && book.IgnoresWithheld() || !caller.IsWithheld && book.IsBlocked(caller.Address):
 		return client.VerdictIgnore
 	case h.joinPacer.Tokens() < -maxUnansweredJoins:
 		return client.VerdictDefer
@@ -162,6 +166,7 @@ func (h *Hotline) Run(parent context.Context) error {
 	defer goroutines.Wait()
 	defer cancel(nil)
 	goroutines.Go(func() { h.writeContinuously(ctx) })
+	goroutines.Go(func() { h.reloadPolicyContinuously(ctx) })
 	goroutines.Go(func() { cancel(waitForWipe(ctx, h.phone)) })
 	if h.standbyPhone != nil {
 		h.refreshProfiles()
@@ -236,6 +241,7 @@ func (h *Hotline) setRole(role Role) {
 	h.role, h.queue = role, nil
 	if role == RoleActive {
 		h.queue = queue.New(time.Now(), h.config.Config, h.table, *h.operators.Load(), &h.counters, rand.Int64())
+		h.queue.SetBlocks(h.isBlocked)
 		h.reachableTime = time.Now()
 	}
 	h.mutex.Unlock()

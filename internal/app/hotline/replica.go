@@ -141,7 +141,12 @@ func (h *Hotline) storeBatch(ctx context.Context, r *replica, batch []byte, hasS
 	h.signalProgress()
 	h.mutex.Unlock()
 	if len(records) > 0 {
-		merge(records)
+		others, err := h.mergeSettings(records)
+		if err != nil {
+			h.config.Logger.Error("cannot store the blocks of the other instance in the profile's contacts file")
+			return 0, err
+		}
+		merge(others)
 		if err := h.waitUntilWritten(ctx); err != nil {
 			return 0, err
 		}

@@ -15,7 +15,7 @@ func TestInstanceIsSynchronizedOnlyAfterBothWholeTables(t *testing.T) {
 		table.Merge(queue.Record{Callback: &queue.CallbackRecord{Key: key, Serial: int64(key)}})
 	}
 	table.Merge(pending)
-	h, sender, receiver := &Hotline{progress: make(chan struct{})}, newReplica(table), new(replica)
+	h, sender, receiver := &Hotline{table: queue.NewTable(), progress: make(chan struct{})}, newReplica(table), new(replica)
 	var received []queue.Record
 	for len(received) < len(table.ListRecords()) {
 		require.False(t, receiver.isSynchronized)

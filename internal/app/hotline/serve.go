@@ -3,6 +3,7 @@ package hotline
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,6 +31,7 @@ func (h *Hotline) serve(ctx context.Context, earlyCall *client.Call) error {
 	ticker := time.NewTicker(timing.HotlineTick)
 	defer ticker.Stop()
 	t.goroutines.Go(t.checkReachability)
+	t.goroutines.Go(t.followCuts)
 	if earlyCall != nil {
 		t.handleCall(earlyCall)
 	}
@@ -72,6 +74,17 @@ func (t *term) checkReachability() {
 			t.recordReachability()
 		}
 		sleep(t.ctx, timing.HotlineTick)
+	}
+}
+
+// followCuts tells the queue which operators are behind a cut. It cannot take a caller's word for that.
+func (t *term) followCuts() {
+	for ; t.ctx.Err() == nil; sleep(t.ctx, timing.ProfileRefreshInterval) {
+		cutOff := slices.DeleteFunc(slices.Clone(*t.operators.Load()), func(operator string) bool {
+			address, err := client.ParseAddress(operator)
+			return err != nil || !t.phone.IsCutOffFrom(address)
+		})
+		t.updateQueue(func(time.Time) { t.queue.SetCutOffOperators(cutOff) })
 	}
 }
 

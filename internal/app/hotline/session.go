@@ -111,12 +111,12 @@ func (t *term) encodeEffect(s *session, effect queue.Effect) hotline.Message {
 		return hotline.Message{Kind: hotline.KindVerdict, Verdict: effect.Verdict}
 	}
 	status := hotline.Message{Kind: hotline.KindStatus, Ticket: t.keys.sealTicket(effect.Key), Position: uint32(effect.Position)}
-	if effect.Kind != queue.EffectReferral {
+	if status.Serial = effect.Serial; effect.Kind != queue.EffectReferral {
 		return status
 	}
 	operator, err := client.ParseAddress(effect.Address)
 	if err == nil {
-		status.Serial, status.RingTimeout = effect.Serial, t.config.RingTimeout
+		status.RingTimeout = t.config.RingTimeout
 		status.Data, err = t.phone.CreateReferral(operator, hotline.Note{Serial: effect.Serial, Key: effect.AnswerKey}.Encode())
 	}
 	if err != nil {

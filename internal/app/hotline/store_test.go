@@ -15,6 +15,7 @@ var sampleRecords = []queue.Record{
 	{Operator: &queue.OperatorRecord{Address: "operator", Revision: 5, Presence: hotline.PresencePaused, IsBusy: true, IdleTime: 4, AnsweredKey: 3}},
 	{Callback: &queue.CallbackRecord{Key: 2, Term: -3, Serial: 4, AttemptCount: 1, Address: "member"}},
 	{Request: &queue.RequestRecord{Key: 1, State: queue.StateWaiting}},
+	{Setting: &queue.SettingRecord{Name: withheldSetting, Revision: 6, Value: refuseWithheld}},
 }
 
 func TestFileRefusesEveryChangedByteAndTruncation(t *testing.T) {

@@ -27,12 +27,22 @@ type version1Record struct {
 		AttemptCount uint8
 		Address      string
 	}
-	Operator *queue.OperatorRecord
+	Operator *struct {
+		_           struct{} `cbor:",toarray"`
+		Address     string
+		Revision    int64
+		Presence    hotline.Presence
+		IsBusy      bool
+		IdleTime    int64
+		AnsweredKey hotline.Key
+	}
 }
 
 // convert gives a callback the term zero, so both instances derive the same record, and its answer key stays the same.
-func (v *version1Record) convert() queue.Record {
-	record := queue.Record{Operator: v.Operator}
+func (v *version1Record) convert() (record queue.Record) {
+	if o := v.Operator; o != nil {
+		record.Operator = &queue.OperatorRecord{Address: o.Address, Revision: o.Revision, Presence: o.Presence, IsBusy: o.IsBusy, IdleTime: o.IdleTime, AnsweredKey: o.AnsweredKey}
+	}
 	switch r := v.Request; {
 	case r == nil:
 	case r.State == version1CallbackEnded:

@@ -231,3 +231,5 @@ func (s *applicationProcess) SaveState(state lifecycle.SavedState) {
 func (*applicationProcess) FlushState() error { return nil }
 
 func (s *applicationProcess) IsRenewing() bool { return s.Application.IsRenewing }
+
+func (*applicationProcess) IsReportPending() bool { return false }

@@ -21,6 +21,7 @@ const (
 	// KindRejoin is the invite of a caller who returns: Ticket.
 	KindRejoin Kind = iota + 1
 	// KindStatus answers a join, and is repeated as a message: Ticket and Position, and with a referral Serial, RingTimeout and Data.
+	// Serial without Data withdraws that referral.
 	KindStatus
 	// KindDialing and KindResult are a caller's messages about a referral: Serial, and Result.
 	KindDialing

@@ -32,6 +32,8 @@ const (
 	ReferralConfirmationTimeout = 5 * time.Second
 	// OperatorReportTimeout is how long a hotline waits to hear whether a caller who has left with a referral has connected.
 	OperatorReportTimeout = 2 * HotlineRequestTimeout
+	// SuspendReportTimeout is the longest time for which an operator's report delays its suspension.
+	SuspendReportTimeout = 2 * HotlineRequestTimeout
 	// OperatorRingPause separates a ring that did not connect from the operator's next one.
 	OperatorRingPause = 2 * time.Second
 	// OperatorRetryDelay follows a referral that did not ring, and doubles with each further one.
@@ -68,7 +70,8 @@ const (
 	NewInstanceDelay = 9 * time.Second
 	// TakeoverTimeout bounds a standby's login, besides the time to reach the lighthouses.
 	TakeoverTimeout = 20 * time.Second
-	// ProfileRefreshInterval is the period at which an instance updates the profile with which it is not online.
+	// ProfileRefreshInterval is the period at which an instance updates the profile with which it is not online, and looks for new
+	// blocks and cuts.
 	ProfileRefreshInterval = time.Second
 
 	// RegistrationCheckInterval is how long a hotline that nobody calls waits until it checks that its lighthouses work, and

@@ -226,7 +226,7 @@ func (q *Queue) releaseCallbackOperator(key hotline.Key) {
 }
 
 func (q *Queue) expireCallback(now time.Time, r *request) {
-	if r.attemptCount >= maxCallbackAttempts && !r.isRinging && !now.Before(r.retryTime) {
+	if r.isBlocked || r.attemptCount >= maxCallbackAttempts && !r.isRinging && !now.Before(r.retryTime) {
 		q.counters.CallbackUnreachedCount++
 		q.endCallbacks(now, r.pending)
 	}

@@ -20,9 +20,10 @@ type operator struct {
 	idleTime time.Time
 	// busyTime is until when the report of a call is believed, and readyTime when a pause after a call or ring ends.
 	busyTime, readyTime time.Time
-	// missCount is the number of referrals that have not rung since the operator's last report. It gets none until retryTime.
-	missCount int
+	// retryTime follows a referral that has not rung.
 	retryTime time.Time
+	// isCutOff is set while a cut separates the operator's home from the hotline.
+	isCutOff bool
 	// lastSerial is that of the latest referral, and rungSerial of the latest that the operator has reported as rung.
 	lastSerial, rungSerial uint64
 	reservation            *reservation
@@ -56,7 +57,7 @@ func (o *operator) getState(now time.Time) OperatorState {
 		return OperatorSignedOut
 	case o.Presence == hotline.PresencePaused:
 		return OperatorPaused
-	case now.Before(o.retryTime) || o.missCount >= unreachableMissCount:
+	case now.Before(o.retryTime) || o.isUnreachable():
 		return OperatorUnreachable
 	case now.Before(o.readyTime):
 		return OperatorBusy
@@ -65,7 +66,12 @@ func (o *operator) getState(now time.Time) OperatorState {
 	}
 }
 
-func (o *operator) load(now time.Time, record OperatorRecord) {
+func (o *operator) isUnreachable() bool { return o.MissCount >= unreachableMissCount || o.isCutOff }
+
+func (o *operator) load(now time.Time, record OperatorRecord, wrapUpTime time.Duration) {
+	if record.CallEndTime != o.CallEndTime {
+		o.readyTime = now.Add(wrapUpTime - getAge(now, record.CallEndTime))
+	}
 	if record.IdleTime != o.IdleTime {
 		o.idleTime = now.Add(-getAge(now, record.IdleTime))
 	}
@@ -78,12 +84,20 @@ func (o *operator) pauseAfterRing(now time.Time) {
 	o.idleTime, o.readyTime = now, now.Add(timing.OperatorRingPause)
 }
 
-func (o *operator) countMiss(now time.Time) {
-	o.retryTime = now.Add(timing.OperatorRetryDelay << o.missCount)
-	o.missCount++
+func (q *Queue) countMiss(now time.Time, o *operator) {
+	o.retryTime = now.Add(timing.OperatorRetryDelay << o.MissCount)
+	o.MissCount++
+	o.OperatorRecord = q.writeOperator(now, o.OperatorRecord)
 }
 
-// SetOperators replaces the list. An operator who is removed gets no further call.
+// SetCutOffOperators replaces the addresses of the operators whom no caller can reach because of a cut.
+func (q *Queue) SetCutOffOperators(addresses []string) {
+	for address, o := range q.operators {
+		o.isCutOff = slices.Contains(addresses, address)
+	}
+}
+
+// SetOperators replaces the list, and signs out every operator who is not on it.
 func (q *Queue) SetOperators(now time.Time, addresses []string) {
 	previous := q.operators
 	q.operators = make(map[string]*operator, len(addresses))
@@ -92,9 +106,14 @@ func (q *Queue) SetOperators(now time.Time, addresses []string) {
 		if o == nil {
 			record := q.table.operators[address]
 			record.Address, o = address, new(operator)
-			o.load(now, record)
+			o.load(now, record, q.config.WrapUpTime)
 		}
 		q.operators[address] = o
+	}
+	for address, record := range q.table.operators {
+		if q.operators[address] == nil && record.Presence != hotline.PresenceSignedOut {
+			q.writeOperator(now, OperatorRecord{Address: address})
+		}
 	}
 }
 
@@ -108,11 +127,13 @@ func (q *Queue) writeOperator(now time.Time, record OperatorRecord) OperatorReco
 // loadOperator follows the merge of another instance's record, whose clock may be ahead.
 func (q *Queue) loadOperator(now time.Time, record OperatorRecord) {
 	switch o := q.operators[record.Address]; {
+	case o == nil && record.Presence != hotline.PresenceSignedOut:
+		q.writeOperator(now, OperatorRecord{Address: record.Address})
 	case o == nil:
 	case o.hasReported:
 		o.OperatorRecord = q.writeOperator(now, o.OperatorRecord)
 	default:
-		o.load(now, record)
+		o.load(now, record, q.config.WrapUpTime)
 	}
 }
 
@@ -122,23 +143,23 @@ func (q *Queue) HandleReport(now time.Time, address string, report hotline.Repor
 	q.recordContact(now)
 	o := q.operators[address]
 	if o == nil {
-		if record := q.table.operators[address]; record.Presence != hotline.PresenceSignedOut { // Its phone now signs out.
-			q.writeOperator(now, OperatorRecord{Address: address})
-		}
 		return hotline.VerdictRefused
 	}
 	isNewAnswer := report.AnsweredKey != 0 && report.AnsweredKey != o.AnsweredKey
 	hasEndedCall := !report.IsBusy && (o.IsBusy || isNewAnswer)
 	record := o.OperatorRecord
 	record.Presence, record.IsBusy, record.AnsweredKey = report.Presence, report.IsBusy, cmp.Or(report.AnsweredKey, o.AnsweredKey)
+	if record.MissCount = 0; hasEndedCall {
+		record.CallEndTime = now.UnixMicro()
+	}
 	if hasEndedCall || report.Presence != o.Presence {
 		record.IdleTime = now.UnixMicro()
 	}
 	if record != o.OperatorRecord || !o.hasReported {
 		record, o.hasReported = q.writeOperator(now, record), true
 	}
-	o.load(now, record)
-	o.lastSerial, o.rungSerial, o.missCount, o.retryTime = max(o.lastSerial, report.LastSerial), report.LastSerial, 0, time.Time{}
+	o.load(now, record, q.config.WrapUpTime)
+	o.lastSerial, o.rungSerial, o.retryTime = max(o.lastSerial, report.LastSerial), report.LastSerial, time.Time{}
 	if reserved := o.reservation; reserved != nil && reserved.serial != 0 && report.LastSerial >= reserved.serial {
 		if o.reservation = nil; !isNewAnswer {
 			o.pauseAfterRing(now)
@@ -184,7 +205,8 @@ func (q *Queue) listFreeOperators(now time.Time) (free []*operator) {
 func (q *Queue) isOpen(now time.Time) bool {
 	for _, o := range q.operators {
 		switch {
-		case o.Presence == hotline.PresenceAvailable && o.missCount < unreachableMissCount:
+		case o.isCutOff:
+		case o.Presence == hotline.PresenceAvailable && !o.isUnreachable():
 			return true
 		case o.Presence == hotline.PresencePaused && (now.Before(o.busyTime) || now.Sub(o.idleTime) < timing.OperatorPauseLimit):
 			return true

@@ -38,6 +38,8 @@ const (
 	EffectPosition EffectKind = iota + 1
 	// EffectReferral is EffectPosition, and refers the caller to the operator with Address, under Serial and AnswerKey.
 	EffectReferral
+	// EffectWithdrawal is EffectPosition, and tells the caller that a later referral has replaced its own, which has Serial.
+	EffectWithdrawal
 	// EffectVerdict is the last effect of a session: Session and Verdict.
 	EffectVerdict
 	// EffectCallback calls the member with Address, for the request with Key. HandleCallbackResult must follow.
@@ -82,15 +84,18 @@ type Queue struct {
 	// Requests then start one at a time, at nextTrialTime, because all their referrals would arrive together after an outage.
 	mayBeIsolated bool
 	nextTrialTime time.Time
-	counters      *Counters
-	effects       []Effect
-	changes       []Record
+	// isBlocked is the argument of SetBlocks.
+	isBlocked func(address string) bool
+	counters  *Counters
+	effects   []Effect
+	changes   []Record
 }
 
 // New returns the queue that continues from table. It serves nobody behind a caller who may still return. term must be
 // random, so that no other queue of the hotline has it.
 func New(now time.Time, config Config, table *Table, operators []string, counters *Counters, term int64) *Queue {
 	q := &Queue{config: config, table: table, term: term | math.MinInt64, sessions: map[SessionID]*request{}, openTime: now, contactTime: now, counters: counters}
+	q.isBlocked = func(string) bool { return false }
 	q.SetOperators(now, operators)
 	table.RemoveExpired(now)
 	for key := range table.requests {
@@ -136,9 +141,22 @@ func (q *Queue) Merge(now time.Time, record Record) {
 		q.loadRequest(now, record.Request.Key)
 	case record.Callback != nil:
 		q.loadRequest(now, record.Callback.Key)
-	default:
+	case record.Operator != nil:
 		q.loadOperator(now, *record.Operator)
 	}
+}
+
+// SetBlocks ends the waits and the callbacks of the members for whom isBlocked holds, also those that a later Merge adds. The address
+// of a withheld caller is empty. The driver refuses their new calls.
+func (q *Queue) SetBlocks(isBlocked func(address string) bool) {
+	q.isBlocked = isBlocked
+	for _, r := range q.requests {
+		q.screenRequest(r)
+	}
+}
+
+func (q *Queue) screenRequest(r *request) {
+	r.isBlocked = r.isCallback() && q.isBlocked(r.address) || !r.isCallback() && r.session != 0 && q.isBlocked(r.callerAddress)
 }
 
 // Advance runs the timers. The driver calls it every timing.HotlineTick.
@@ -170,7 +188,7 @@ func (q *Queue) dispatchRequests(now time.Time) {
 		}
 		index := slices.IndexFunc(free, func(o *operator) bool { return !now.Before(r.declineExpiries[o.Address]) })
 		switch {
-		case index < 0:
+		case index < 0 || r.isBlocked:
 			continue
 		case r.isReadyForReferral(now):
 			q.referCaller(now, r, free[index], position)

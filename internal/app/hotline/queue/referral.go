@@ -47,6 +47,11 @@ func (r *request) findReservation() *reservation {
 }
 
 func (q *Queue) referCaller(now time.Time, r *request, o *operator, position int) {
+	for _, other := range q.requests { // The operator's phone ignores an earlier referral, whose caller would wait for the ring timeout.
+		if other.referralOperator == o && other.referralSerial == o.lastSerial {
+			q.effects = append(q.effects, Effect{Kind: EffectWithdrawal, Session: other.session, Key: other.key, Position: other.sentPosition, Serial: o.lastSerial})
+		}
+	}
 	o.lastSerial = max(o.lastSerial+1, uint64(now.UnixMicro()))
 	o.reservation = &reservation{key: r.key, serial: o.lastSerial, startTime: now, deadline: now.Add(timing.ReferralConfirmationTimeout), isUnconfirmed: true}
 	r.referralSerial, r.referralOperator, r.referralTime = o.lastSerial, o, now
@@ -89,7 +94,7 @@ func (q *Queue) HandleResult(now time.Time, session SessionID, serial uint64, re
 			o.pauseAfterRing(now)
 		}
 		if result == hotline.ResultUnreachable && !isEarly {
-			o.countMiss(now)
+			q.countMiss(now, o)
 		}
 	}
 	q.dispatchRequests(now)

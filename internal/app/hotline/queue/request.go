@@ -14,9 +14,12 @@ type request struct {
 	// startTime is the origin of timing.MaxHotlineWait.
 	startTime time.Time
 	// session is zero while the caller is absent. absenceTime is when it became absent or silent.
-	session     SessionID
-	isSilent    bool
-	absenceTime time.Time
+	session  SessionID
+	isSilent bool
+	// callerAddress is that of the session's caller, or empty if it is withheld. It never reaches the table.
+	callerAddress string
+	isBlocked     bool
+	absenceTime   time.Time
 	// holdTime is until when no later request is served, because this one's caller may be returning after a restart or an outage.
 	holdTime time.Time
 	// referralSerial is zero unless the caller has a referral, whose result it has not reported.
@@ -34,6 +37,11 @@ type request struct {
 
 func (r *request) hasPosition(now time.Time) bool {
 	return !r.isCallback() || r.session != 0 || r.isRinging || !now.Before(r.retryTime)
+}
+
+// countsAsWaiting reports whether r counts toward Config.MaxWaiting. A caller who is overdue has probably hung up during a restart.
+func (r *request) countsAsWaiting(now time.Time) bool {
+	return !r.isCallback() && (r.session != 0 || now.Before(r.holdTime) || now.Sub(r.absenceTime) < timing.GetQueueRecoveryTimeout(1))
 }
 
 func (r *request) isReadyForReferral(now time.Time) bool {
@@ -60,7 +68,7 @@ func (q *Queue) loadRequest(now time.Time, key hotline.Key) *request {
 	default:
 		return nil
 	}
-	if !isFound {
+	if q.screenRequest(r); !isFound {
 		q.requests = slices.Insert(q.requests, index, r)
 	}
 	return r
@@ -119,15 +127,31 @@ func (q *Queue) Join(now time.Time, session SessionID, address string, ticketKey
 		return
 	}
 	q.dismissCaller(r, hotline.VerdictExpired) // Its phone has left that call.
-	if r.isCallback() {
+	r.session, r.callerAddress, r.holdTime, r.sentPosition, q.sessions[session] = session, address, time.Time{}, 0, r
+	if q.screenRequest(r); r.isCallback() {
 		r.startTime = now
-		q.releaseCallbackOperator(r.key)
 	}
-	r.session, r.holdTime, r.sentPosition, q.sessions[session] = session, time.Time{}, 0, r
+	if o := q.findCallbackOperator(r.key); o != nil {
+		if o.reservation = nil; q.mayKeepOperator(now, r, o) {
+			q.referCaller(now, r, o, q.getPosition(now, r))
+		}
+	}
 	if q.dispatchRequests(now); r.sentPosition == 0 {
-		position := q.countRequests(func(other *request) bool { return other.key <= r.key && other.hasPosition(now) })
-		q.sendStatus(now, r, Effect{Kind: EffectPosition, Position: position})
+		q.sendStatus(now, r, Effect{Kind: EffectPosition, Position: q.getPosition(now, r)})
 	}
+}
+
+// mayKeepOperator reports whether the member who has answered the callback r gets o. An earlier callback that has become due does
+// not take that operator, but an earlier caller who has returned does.
+func (q *Queue) mayKeepOperator(now time.Time, r *request, o *operator) bool {
+	hasEarlierCaller := slices.ContainsFunc(q.requests, func(other *request) bool {
+		return other.key < r.key && (other.isReadyForReferral(now) || now.Before(other.holdTime))
+	})
+	return !hasEarlierCaller && o.getState(now) == OperatorFree && !r.isBlocked && !now.Before(r.declineExpiries[o.Address])
+}
+
+func (q *Queue) getPosition(now time.Time, r *request) int {
+	return q.countRequests(func(other *request) bool { return other.key <= r.key && other.hasPosition(now) })
 }
 
 // isUnknownTicket reports whether the ticket with key is valid, and the instance that issued it has not stored it here.
@@ -152,7 +176,7 @@ func (q *Queue) admitCaller(now time.Time, address string, ticketKey hotline.Key
 	case !q.isOpen(now):
 		q.counters.ClosedCount++
 		return nil, hotline.VerdictClosed
-	case q.countRequests(func(r *request) bool { return !r.isCallback() }) >= q.config.MaxWaiting:
+	case q.countRequests(func(r *request) bool { return r.countsAsWaiting(now) }) >= q.config.MaxWaiting:
 		q.counters.FullCount++
 		return nil, hotline.VerdictFull
 	default:
@@ -223,6 +247,8 @@ func (q *Queue) expireRequests(now time.Time) {
 		case r.isCallback() && r.session == 0:
 			q.expireCallback(now, r)
 			continue
+		case r.isBlocked:
+			counter = &q.counters.AbandonedCount
 		case (r.session == 0 || r.isSilent) && min(q.contactTime.Sub(r.absenceTime), q.contactTime.Sub(q.returnTime)) >= timing.QueueAbsenceTimeout:
 			counter = &q.counters.AbandonedCount
 		case r.findReservation() != nil:

@@ -58,6 +58,8 @@ type Driver interface {
 	FlushState() error
 	// IsRenewing reports whether a renewal of the membership is in progress, which a suspension would end.
 	IsRenewing() bool
+	// IsReportPending reports whether an operator's hotline lacks its present state.
+	IsReportPending() bool
 }
 
 // SavedState is what a device keeps between processes.

@@ -10,7 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-// phase is the progress of an operation with a subscription. Only a kindSuspend has the three in the middle, which complete the work that
+// phase is the progress of an operation with a subscription. Only a kindSuspend has the four in the middle, which complete the work that
 // a phone that wakes only briefly would never finish.
 type phase uint8
 
@@ -21,6 +21,8 @@ const (
 	phaseDownloading
 	// phaseRenewing gets half of the remaining time, so that an issuer which is down does not keep the phone awake.
 	phaseRenewing
+	// phaseReporting gets half of the remaining time too. A hotline would otherwise count a sleeping operator as busy.
+	phaseReporting
 	// phaseClosingCalls lets the peers of ended calls confirm. Their end records would be delivered later.
 	phaseClosingCalls
 	// phaseSubmitted means that the phone has the subscription. After half of the remaining time, a suspension stops waiting for receipts.
@@ -116,6 +118,8 @@ func (l *Lifecycle) isPhasePending(now clock.Time, operation *Operation) bool {
 		return l.core.IsDownloading()
 	case operation.phase == phaseRenewing:
 		return l.driver.IsRenewing()
+	case operation.phase == phaseReporting:
+		return l.driver.IsReportPending()
 	default:
 		return !l.core.IsIdle()
 	}
@@ -134,6 +138,8 @@ func (o *Operation) enterPhase(now clock.Time, next phase) {
 		o.timer = now.Add(timing.EnrollmentTimeout)
 	case phaseRenewing:
 		o.timer = min(now.Add(timing.SuspendRenewalTimeout), halfTime)
+	case phaseReporting:
+		o.timer = min(now.Add(timing.SuspendReportTimeout), halfTime)
 	case phaseClosingCalls:
 		o.timer = now.Add(timing.SuspendCloseTimeout)
 	case phaseSubmitted:
