@@ -28,6 +28,9 @@ type consensus struct {
 	raft *raft.RawNode
 	// snapshotTime is when the latest snapshot replaced the log.
 	snapshotTime clock.Time
+	// minAcknowledgedIndex is the last entry that came with a snapshot. The leader's log may lack the earlier ones, so an
+	// acknowledgment of only those would make it start another snapshot.
+	minAcknowledgedIndex uint64
 }
 
 func (c *consensus) isStarted() bool { return c.raft != nil }
@@ -79,10 +82,12 @@ func (c *consensus) appendToLog(now clock.Time, message *raftpb.Message) {
 
 func (c *consensus) deliverMessages(now clock.Time, messages ...*raftpb.Message) {
 	for _, message := range messages {
-		if peer := c.group.getRaftPeer(message.GetTo()); peer != nil {
-			c.group.send(now, peer, kindRaft, func(buffer []byte) []byte { return appendRaftMessage(buffer, message) })
-		} else {
+		switch peer := c.group.getRaftPeer(message.GetTo()); {
+		case peer == nil:
 			_ = c.raft.Step(message) // Raft accepts its own messages.
+		case message.GetType() == raftpb.MsgAppResp && !message.GetReject() && message.GetIndex() != 0 && message.GetIndex() < c.minAcknowledgedIndex:
+		default:
+			c.group.send(now, peer, kindRaft, func(buffer []byte) []byte { return appendRaftMessage(buffer, message) })
 		}
 	}
 }

@@ -40,8 +40,8 @@ func findContinuityReport(payload []byte) continuityReport {
 // maxContinuityAge exceeds the retention of every record, and keeps a false report from overflowing a clock.Time.
 const maxContinuityAge = 10 * 365 * 24 * time.Hour
 
-// appendFrameOptions reports this member's continuity once a quorum has confirmed its log after the start of peer.
-func (r *Replica) appendFrameOptions(buffer []byte, now clock.Time, peer *peer) []byte {
+// appendContinuity reports this member's continuity once a quorum has confirmed its log after the start of peer.
+func (r *Replica) appendContinuity(buffer []byte, now clock.Time, peer *peer) []byte {
 	if r.lease.getStart() < peer.bootTime || !r.rejoin.isComplete {
 		return buffer
 	}

@@ -41,10 +41,7 @@ func (r *Replica) handleMessages(now clock.Time, peer *peer, payload []byte) err
 	header, messages, err := r.group.parseFrame(peer, payload)
 	if err == nil && r.group.isInSession(peer, &header) {
 		peer.status = &header.Status
-		state := &r.store.state
-		if r.consensus.isStarted() && !r.group.hasOtherHistory(peer) && header.RecoveryCount == state.RecoveryCount && header.Status.RecoveryTime == state.RecoveryTime {
-			r.losses.adoptContinuity(now, findContinuityReport(payload))
-		}
+		r.handleFrameOptions(now, peer, &header, payload)
 	}
 	for err == nil && len(messages) > 0 && r.failure == nil {
 		var kind messageKind
@@ -67,6 +64,20 @@ func (r *Replica) handleMessages(now clock.Time, peer *peer, payload []byte) err
 	return err
 }
 
+func (r *Replica) appendFrameOptions(buffer []byte, now clock.Time, peer *peer) []byte {
+	return r.snapshot.appendOption(r.appendContinuity(buffer, now, peer))
+}
+
+// handleFrameOptions ignores what a peer reports about another history or another forced recovery.
+func (r *Replica) handleFrameOptions(now clock.Time, peer *peer, header *frameHeader, payload []byte) {
+	state := &r.store.state
+	peer.snapshotProgress = nil
+	if r.consensus.isStarted() && !r.group.hasOtherHistory(peer) && header.RecoveryCount == state.RecoveryCount && header.Status.RecoveryTime == state.RecoveryTime {
+		peer.snapshotProgress = findSnapshotProgress(payload)
+		r.losses.adoptContinuity(now, findContinuityReport(payload))
+	}
+}
+
 func (r *Replica) handleMessage(now clock.Time, peer *peer, kind messageKind, body []byte) error {
 	switch kind {
 	case kindRaft:
@@ -77,6 +88,8 @@ func (r *Replica) handleMessage(now clock.Time, peer *peer, kind messageKind, bo
 		return r.handleChunk(now, peer, body)
 	case kindInboxChunk:
 		return r.handleInboxChunk(now, peer, body)
+	case kindSnapshotProgress:
+		return r.handleSnapshotProgress(now, peer, body)
 	case kindNotice:
 		if !r.handleNotice(now, body) {
 			return errMalformed
@@ -130,7 +143,11 @@ func (r *Replica) handleHello(now clock.Time, peer *peer, header *frameHeader, b
 		}
 	}
 	r.processRaftOutput(now) // The log must have the entries that preceded the hello.
+	recoveryCount := r.store.state.RecoveryCount
 	isAccepted, err := r.rejoin.handleReport(now, peer, header.RecoveryCount, &message.Report)
+	if r.store.state.RecoveryCount != recoveryCount {
+		r.snapshot.discard() // The recovery may have lost its entries.
+	}
 	if err != nil {
 		r.fail(err)
 	}
@@ -157,7 +174,7 @@ func (r *Replica) replaceBoot(now clock.Time, peer *peer, boot uint64) {
 	r.rejoin.forgetBoot(peer)
 	r.demotion.forgetBoot(peer)
 	r.losses.recordPeerRestart(now, peer, r.lease.getStart())
-	peer.boot, peer.bootTime, peer.challenge = boot, now, drawNonzero(r.group.environment.Random)
+	peer.boot, peer.bootTime, peer.challenge, peer.snapshotProgress = boot, now, drawNonzero(r.group.environment.Random), nil
 }
 
 // handleChunk merges a chunk of a snapshot.
@@ -246,6 +263,9 @@ func (r *Replica) handleRaftMessage(now clock.Time, peer *peer, body []byte) err
 	if !isAccepted {
 		return nil
 	}
+	if message.GetType() == raftpb.MsgSnap {
+		return r.installSnapshot(now, message)
+	}
 	return r.consensus.raft.Step(message)
 }
 
@@ -284,7 +304,7 @@ func (r *Replica) processRaftMessage(now clock.Time, message *raftpb.Message) {
 	case raftpb.MsgSnap:
 		if r.leadership != nil && message.GetTerm() == r.election.term {
 			r.metrics.transfers.Inc()
-			r.leadership.snapshots.startTransfer(message)
+			r.leadership.snapshots.startTransfer(now, message)
 		}
 	default:
 		r.consensus.deliverMessages(now, message)

@@ -76,6 +76,8 @@ type peer struct {
 	report *report
 	// status is from the peer's latest frame within a session. It is nil before the first.
 	status *memberStatus
+	// snapshotProgress is from the same frame. It is nil for a peer that reports none.
+	snapshotProgress *snapshotProgress
 
 	// outbox holds the messages of the next frame.
 	outbox []byte

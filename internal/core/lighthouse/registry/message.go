@@ -44,6 +44,7 @@ const (
 	kindInboxChunk
 	kindRowRequest
 	kindRowReply
+	kindSnapshotProgress
 )
 
 // hello establishes the session between two boots, and reports the sender's state.

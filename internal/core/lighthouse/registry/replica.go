@@ -31,6 +31,7 @@ type Replica struct {
 	rejoin          *rejoin
 	election        *election
 	lease           *lease
+	snapshot        snapshotReceiver
 	// leadership is nil unless Raft is in the leader state.
 	leadership *leadership
 
@@ -233,10 +234,11 @@ func (r *Replica) runSteps(now clock.Time) {
 	r.usage.expire(now)
 	r.processRaftOutput(now)
 	if r.leadership != nil {
-		r.store.compactLog(r.consensus.getOldestNeededIndex())
+		r.store.compactLog(min(r.consensus.getOldestNeededIndex(), r.leadership.snapshots.getOldestNeededIndex()))
 	} else if r.consensus.isStarted() {
 		r.store.compactLog(r.store.state.AppliedIndex)
 	}
+	r.scheduler.requestAdvance(now, r.snapshot.advance(now, r.store.state.AppliedIndex))
 	r.advanceRejoin(now)
 	r.demotion.advance(now, r.lease.isHeld(now))
 	r.rejoin.requestReports(now)

@@ -193,6 +193,7 @@ func FuzzHandleMessage(f *testing.F) {
 	emptyCopy, _ := new(inbox.Store).AppendCopy(make([]byte, 12), inbox.Position{}, inbox.GetSlotRange(0, 1), chunkSize)
 	f.Add(byte(kindInboxChunk), emptyCopy)
 	f.Add(byte(kindChunkReceipt), appendFixed(nil, &chunkHeader{}))
+	f.Add(byte(kindSnapshotProgress), append(appendFixed(nil, &progressHeader{}), 0x08, 0x03, 0x20, 0x01))
 	f.Fuzz(func(t *testing.T, kind byte, body []byte) {
 		if messageKind(kind) == kindRaft {
 			if message, err := parseRaftMessage(body); err == nil {

@@ -149,13 +149,9 @@ func (t *table) getChunkCount() int { return (t.getRowCount() + chunkRowCount - 
 
 // appendChunk appends the current rows of one chunk to buffer.
 func (t *table) appendChunk(buffer []byte, chunkIndex int) []byte {
-	first := chunkIndex * chunkRowCount
-	return t.appendRowRange(buffer, rowIndex(first), rowIndex(min(first+chunkRowCount, t.getRowCount())))
-}
-
-// appendRowRange appends the current rows from first up to, but not including, end.
-func (t *table) appendRowRange(buffer []byte, first, end rowIndex) []byte {
 	defer runtime.KeepAlive(t)
+	first := rowIndex(chunkIndex * chunkRowCount)
+	end := min(first+chunkRowCount, rowIndex(t.getRowCount()))
 	buffer = slices.Grow(buffer, int(end-first)*rowSize)
 	for index := first; index < end; index++ {
 		buffer = t.appendStoredRow(buffer, index)
