@@ -106,6 +106,21 @@ func (k *Keeper) IsLossRecent(now clock.Time) bool {
 	return k.recoveryEndTime != 0 && now < k.recoveryEndTime
 }
 
+// GetRecoverySeconds returns for how many more seconds IsLossRecent holds.
+func (k *Keeper) GetRecoverySeconds(now clock.Time) uint16 {
+	if !k.IsLossRecent(now) {
+		return 0
+	}
+	return uint16((k.recoveryEndTime.Sub(now) + time.Second - 1) / time.Second)
+}
+
+// SetRecoverySeconds restores a result of GetRecoverySeconds. The time for which the spine was down does not count.
+func (k *Keeper) SetRecoverySeconds(now clock.Time, seconds uint16) {
+	if seconds != 0 {
+		k.recoveryEndTime = now.Add(min(time.Duration(seconds)*time.Second, timing.BindingRecoveryTime))
+	}
+}
+
 // Snapshot holds the current and the previous epoch of one group.
 type Snapshot [2]Epoch
 

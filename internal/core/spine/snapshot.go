@@ -19,6 +19,8 @@ const maxSnapshotRate = 256 << 10
 type snapshot struct {
 	Tombstones map[topology.GroupID][]byte         `cbor:"1,keyasint,omitempty"`
 	Epochs     map[topology.GroupID]epoch.Snapshot `cbor:"2,keyasint,omitempty"`
+	// RecoverySeconds is how long the spine must still tell phones of a group's loss of data.
+	RecoverySeconds uint16 `cbor:"3,keyasint,omitempty"`
 }
 
 // snapshotWriter schedules the snapshots. All times are multiples of an interval, so that neither they nor the file's
@@ -41,6 +43,7 @@ func (s *Spine) LoadSnapshot(now clock.Time, store node.SnapshotStore) {
 	}
 	s.tombstones.Import(saved.Tombstones)
 	s.epochs.Import(now, saved.Epochs)
+	s.epochs.SetRecoverySeconds(now, saved.RecoverySeconds)
 }
 
 // saveSnapshot returns when it must run again.
@@ -57,7 +60,7 @@ func (s *Spine) saveSnapshot(now clock.Time) clock.Time {
 		}
 		refreshInterval := max(interval, timing.SpineSnapshotRefreshInterval)
 		// The epochs are saved ahead of use, so that they also bound the clocks at a crash before the next snapshot.
-		encoded, _ := cbor.Marshal(&snapshot{tombstones, s.epochs.Export(now.Add(2 * refreshInterval))}) // These types always encode.
+		encoded, _ := cbor.Marshal(&snapshot{tombstones, s.epochs.Export(now.Add(2 * refreshInterval)), s.epochs.GetRecoverySeconds(now)}) // These types always encode.
 		w.store.Save(encoded)
 		w.hasChanged, w.changeTime, w.refreshTime = false, now.GetNextMultiple(interval), now.GetNextMultiple(refreshInterval)
 	}

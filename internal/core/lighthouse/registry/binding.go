@@ -193,6 +193,10 @@ func (r *Request) getNextNumbers(previous *Binding) (version, tenure uint64) {
 	if version == r.VersionFloor {
 		version += offset
 	}
+	if r.HeldTenure <= version {
+		// After a loss of data, the group may have repeated this incarnation's commit with an earlier tenure than its calls have.
+		return version, max(previous.Tenure, r.HeldTenure)
+	}
 	return version, previous.Tenure
 }
 
