@@ -223,3 +223,25 @@ func TestEarlierDevicesDoNotReplaceALoginThatFollowsALogoutAndALossOfData(t *tes
 	require.True(t, displaced.IsOffline() && successor.IsOffline())
 	requireRing(t, network, alice, holder)
 }
+
+func TestTombstoneOutlastsARestartOfItsGroupBeforeItsDelivery(t *testing.T) {
+	t.Parallel()
+	network, alice, _, displaced := startDisplacedPair(t)
+	suspendPhone(t, network, displaced)
+	neighbor := network.AddPhoneInGroup("carol", displaced.Identity.Group)
+	lost := network.Drop(simnet.AtHop(simnet.LighthouseToSpine), simnet.OfClass(wire.ClassControl))
+	holder := displaced.AddDevice()
+	holder.Login()
+	network.Run(500 * time.Millisecond)
+	network.Register(neighbor) // Its entry stores that the takeover is applied.
+	require.False(t, holder.IsRegistered())
+	applyToAll(getLighthouses(network, holder), (*simnet.Router).Crash)
+	lost.Remove()
+	applyToAll(getLighthouses(network, holder), (*simnet.Router).Restart)
+	network.WaitUntil(holder.IsRegistered)
+	holder.PowerOff()
+	wipeGroupOf(network, holder)
+	displaced.Wake()
+	network.Run(time.Minute)
+	requireNoRingAtDisplaced(t, network, alice, displaced)
+}

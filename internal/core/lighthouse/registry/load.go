@@ -83,12 +83,29 @@ func (s *store) replayLogRecord(kind recordKind, format recordFormat, body []byt
 		return fmt.Errorf("applied index %d is outside the log", applied)
 	}
 	for _, entry := range s.getEntries(s.state.AppliedIndex, header.State.AppliedIndex) {
-		s.replayRows(getEntryRows(entry))
+		s.replayEntryRows(getEntryRows(entry))
 		s.markApplied(entry)
 	}
 	s.state = header.State
 	s.compactLog(s.state.AppliedIndex)
 	return nil
+}
+
+// replayedChange is a change of device, a logout or the login after one. Its row has no route.
+type replayedChange struct {
+	row    row
+	change change
+}
+
+// replayEntryRows also lists the changes that may need a tombstone, which an earlier boot may not have sent.
+func (s *store) replayEntryRows(rows []byte) {
+	for incoming, token := range iterateRows(rows) {
+		if _, effect := s.table.merge(incoming, token); effect.versionGap != 0 && (effect.displacedDevice != 0 || effect.isLogin || effect.isLogout) {
+			replayed := replayedChange{change: change{displacedDevice: effect.displacedDevice, isLogin: effect.isLogin, isLogout: effect.isLogout}}
+			copy(replayed.row[:spineGroupOffset], incoming[:])
+			s.replayedChanges = append(s.replayedChanges, replayed)
+		}
+	}
 }
 
 func (s *store) replayRows(rows []byte) (hasNewVersion bool) {

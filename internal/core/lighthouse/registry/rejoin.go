@@ -279,6 +279,7 @@ func (j *rejoin) startForcedRecovery(now clock.Time) {
 // markComplete must be called when the replica gets its first lease.
 func (j *rejoin) markComplete(now clock.Time) {
 	j.isComplete = true
+	j.group.recordReplayedTombstones()
 	if !j.startedEmpty {
 		j.store.erasureTime = now // The age of the stored rows is unknown.
 	}

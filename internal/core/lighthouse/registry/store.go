@@ -35,6 +35,8 @@ type store struct {
 	inboxes inbox.Store
 	// mayLackRows is set for a table that descends from storage formats 1 to 3, until rejoin.fetchRows has completed it.
 	mayLackRows bool
+	// replayedChanges holds those of the loaded entries, until the replica is complete.
+	replayedChanges []replayedChange
 
 	log *raft.MemoryStorage
 	// appliedSize is the size of the applied entries in log.

@@ -30,6 +30,16 @@ func (g *group) recordTombstones(incoming *row, change *change) {
 	}
 }
 
+// recordReplayedTombstones must be called once the replica is complete, when its clock and its history are known.
+func (g *group) recordReplayedTombstones() {
+	changes := g.store.replayedChanges
+	for index := range changes {
+		g.recordTombstones(&changes[index].row, &changes[index].change)
+	}
+	clear(changes)
+	g.store.replayedChanges = nil
+}
+
 // findDisplacement returns the latest displacement of device. Its version exceeds the leader's stored version only after a
 // loss of data.
 func (g *group) findDisplacement(id *identity.ID, device uint64) tombstone.Displacement {
