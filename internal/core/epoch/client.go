@@ -15,9 +15,10 @@ const (
 	// answerTimeout is how long after its first Advance a member waits for the spines. It covers the time in which one
 	// notices that its link to the member's earlier process is dead, even if that link was idle, and connects again.
 	answerTimeout = timing.LinkRefreshInterval + timing.LinkCloseTimeout + 4*timing.LinkRedialInterval
-	// maxLeadTime bounds how far a spine, which may lie, can put the versions of a group ahead of its clock.
-	maxLeadTime = 365 * 24 * time.Hour
 )
+
+// MaxLeadTime bounds how far a spine or the source of a move, which may lie, can put the versions of a group ahead of its clock.
+const MaxLeadTime = 365 * 24 * time.Hour
 
 // Client is a lighthouse's side of the exchange.
 type Client struct {
@@ -76,7 +77,7 @@ func (c *Client) Advance(now clock.Time, spines []topology.Router, history uint6
 		}
 		if now >= l.retryTime {
 			l.retryTime = now.Add(retryInterval)
-			sendEpoch(c.network, id, Epoch{history, max(uint32(readTime().Unix()), c.inherited.getEpoch(now).UnixTime)})
+			sendEpoch(c.network, id, Epoch{history, c.GetClockTime(now, readTime())})
 		}
 		c.isAwaiting, next = true, min(next, l.retryTime)
 	}
@@ -98,7 +99,7 @@ func (c *Client) HandleFrame(now clock.Time, frame *node.Frame, readTime func() 
 	l.previous = previous
 	// Later answers only advance the time, which would then date the logins that use it.
 	if isFirstAnswer {
-		previous.UnixTime = min(previous.UnixTime, uint32(readTime().Add(maxLeadTime).Unix()))
+		previous.UnixTime = min(previous.UnixTime, uint32(readTime().Add(MaxLeadTime).Unix()))
 		c.inherited.mergeEpoch(now, previous)
 		c.inheritedTime = max(c.inheritedTime, previous.UnixTime)
 	}
@@ -122,6 +123,11 @@ func (c *Client) MayBePreviousHistory(history uint64) bool {
 		}
 	}
 	return true
+}
+
+// GetClockTime returns the Unix time that the group announces: wallTime, or the later time on the clock of an earlier history.
+func (c *Client) GetClockTime(now clock.Time, wallTime time.Time) uint32 {
+	return max(uint32(wallTime.Unix()), c.inherited.getEpoch(now).UnixTime)
 }
 
 // GetInheritedTime returns a time after the end of every earlier history on its own clock, or the start of Unix time. It changes

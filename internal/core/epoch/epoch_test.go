@@ -71,10 +71,10 @@ func TestNewHistoryInheritsTheRunningClockOfEveryEarlierOne(t *testing.T) {
 
 func TestSpineCannotPutVersionsFarAhead(t *testing.T) {
 	link := &testLink{}
-	link.exchangeEpochs(t, NewClient(link), 0, 7, startTime.Add(50*maxLeadTime))
+	link.exchangeEpochs(t, NewClient(link), 0, 7, startTime.Add(50*MaxLeadTime))
 	client := NewClient(link)
 	link.exchangeEpochs(t, client, 0, 8, startTime)
-	require.Equal(t, startTime.Add(maxLeadTime+time.Second), client.GetInheritedTime())
+	require.Equal(t, startTime.Add(MaxLeadTime+time.Second), client.GetInheritedTime())
 }
 
 func TestSilentSpineIsAwaitedBriefly(t *testing.T) {

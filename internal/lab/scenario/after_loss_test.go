@@ -57,3 +57,23 @@ func TestCallOfAWakeStaysConnectedIfItsGroupLosesAllDisksDuringTheFence(t *testi
 		})
 	}
 }
+
+func TestLoginAfterAMoveAndALossOfDataStandsIfAllClocksOfTheSourceWereAhead(t *testing.T) {
+	t.Parallel()
+	network, alice, holder := startUncheckedPair(t)
+	for _, member := range getLighthouses(network, holder) {
+		member.WallClockOffset = 4 * time.Minute
+	}
+	restartOneAtATime(network, getLighthouses(network, holder))
+	holder = holder.AddDevice()
+	network.Register(holder)
+	suspendPhone(t, network, holder)
+	moveToOtherGroup(network, holder)
+	wipeGroupOf(network, holder)
+	successor := holder.AddDevice()
+	network.Register(successor)
+	holder.Wake()
+	network.Run(time.Minute)
+	require.True(t, holder.IsOffline(), "the login is reverted")
+	requireRing(t, network, alice, successor)
+}

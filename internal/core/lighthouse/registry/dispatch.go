@@ -33,7 +33,7 @@ func (r *Replica) HandleMoveFrame(now clock.Time, frame node.Frame) {
 		r.group.environment.Metrics.CountDrop("registry_malformed")
 	case r.leadership != nil && r.leadership.isCurrent:
 		r.scheduler.hasWork = true
-		r.leadership.mover.handleMessage(now, frame.From, &message, body, findContinuityReport(frame.Payload).Age)
+		r.leadership.mover.handleMessage(now, frame.From, &message, body, findSourceReport(frame.Payload))
 	}
 }
 
@@ -226,7 +226,11 @@ func (r *Replica) mergeChunk(now clock.Time, rows []byte) {
 }
 
 func (r *Replica) mergeRow(now clock.Time, incoming *row, token *push.SealedToken) (rowIndex, change) {
+	previousFloor := r.store.table.maxSlotFloor
 	index, change := r.store.table.merge(incoming, token)
+	if floor := r.store.table.maxSlotFloor; floor > previousFloor && floor > getVersionFloor(r.group.floorClock.readTime()) {
+		r.group.epochs.RepeatAnnouncements() // The source of a move has a faster clock.
+	}
 	r.group.recordTombstones(incoming, &change)
 	if change.isNewVersion && incoming.isSlotRow() {
 		slot := incoming.getRecordedSlot()

@@ -4,9 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vanterra/mist/internal/core/epoch"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/tombstone"
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -50,6 +52,21 @@ type moveMessage struct {
 	SpineGroupCount uint16
 	// LossAge is the least time since the source's latest loss of claims for the slots, and at most timing.InboxIDRetention.
 	LossAge time.Duration
+}
+
+// optionSourceTime precedes the last chunk of a move. It holds sourceReport.unixTime.
+const optionSourceTime = codec.OptionBit | 0x03
+
+// sourceReport is what the optional fields of a move's last chunk say. Its zero value says nothing.
+type sourceReport struct {
+	// continuityAge is the time in which the source has certainly lost no claim of the slots.
+	continuityAge time.Duration
+	// unixTime is the source's group.getExportedTime.
+	unixTime uint32
+}
+
+func findSourceReport(payload []byte) sourceReport {
+	return sourceReport{findContinuityReport(payload).Age, codec.GetUint32Option(payload, optionSourceTime)}
 }
 
 // moveEntry is a Raft entry that awaits its proposal: rows of codes, of revocations or of a move, and inboxes, and then a record for each of slots.
@@ -160,8 +177,7 @@ func (m *mover) isNextMove(move topology.Move, slots *slotSet) bool {
 	return true
 }
 
-// handleMessage takes the Age of the frame's continuityReport as continuityAge.
-func (m *mover) handleMessage(now clock.Time, from *topology.Router, message *moveMessage, body []byte, continuityAge time.Duration) {
+func (m *mover) handleMessage(now clock.Time, from *topology.Router, message *moveMessage, body []byte, source sourceReport) {
 	move, group := message.Move, m.ownership.view.Self.Group
 	isIncoming := move.Source == from.Group && move.Target == group
 	isOutgoing := move.Source == group && move.Target == from.Group
@@ -169,7 +185,7 @@ func (m *mover) handleMessage(now clock.Time, from *topology.Router, message *mo
 	case !isIncoming && !isOutgoing:
 		m.environment.Metrics.CountDrop("registry_other_move")
 	case (message.Kind == moveChunk || message.Kind == moveInboxChunk || message.Kind == moveTombstoneChunk) && isIncoming:
-		m.importChunk(now, message, body, continuityAge)
+		m.importChunk(now, message, body, source)
 	case message.Kind == moveReceipt && isOutgoing:
 		m.handleReceipt(now, message)
 	case message.Kind == moveQuery:
@@ -216,15 +232,15 @@ func (m *mover) acquireWithoutRows(now clock.Time, slot int, incoming topology.M
 			return
 		}
 	}
-	m.acquireSlot(now, slot, incoming, 0, 0)
+	m.acquireSlot(now, slot, incoming, 0, sourceReport{})
 }
 
-// acquireSlot queues the acquisition of a slot whose claims were last lost at least lossAge ago, as far as its source knows, and
-// certainly not within continuityAge.
-func (m *mover) acquireSlot(now clock.Time, slot int, move topology.Move, lossAge, continuityAge time.Duration) {
+// acquireSlot queues the acquisition of a slot whose claims were last lost at least lossAge ago, as far as its source knows.
+func (m *mover) acquireSlot(now clock.Time, slot int, move topology.Move, lossAge time.Duration, source sourceReport) {
 	if record := m.proposeSlotState(slot, move, slotAcquired); record != nil {
-		record.versionFloor = max(record.versionFloor, m.group.getCurrentVersionFloor())
-		record.lossTime, record.continuityTime = m.losses.getUnixTime(now, now.Add(-lossAge)), m.losses.getUnixTime(now, now.Add(-continuityAge))
+		sourceFloor := min(uint64(source.unixTime)*DeviceVersionGap, getVersionFloor(m.losses.readWallClock().Add(epoch.MaxLeadTime)))
+		record.versionFloor = max(record.versionFloor, m.group.getCurrentVersionFloor(), sourceFloor)
+		record.lossTime, record.continuityTime = m.losses.getUnixTime(now, now.Add(-lossAge)), m.losses.getUnixTime(now, now.Add(-source.continuityAge))
 	}
 }
 
@@ -242,7 +258,7 @@ func (m *mover) sendMessage(now clock.Time, message *moveMessage, appendBody fun
 		for slot := range message.Slots.iterateSlots() {
 			report.Age = min(report.Age, now.Sub(m.losses.getSlotContinuityStart(now, slot)))
 		}
-		m.frame = appendContinuityReport(m.frame, report)
+		m.frame = codec.AppendUint32Option(appendContinuityReport(m.frame, report), optionSourceTime, m.group.getExportedTime(now))
 	}
 	m.frame = appendFixed(m.frame, message)
 	if appendBody != nil {

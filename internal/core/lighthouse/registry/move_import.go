@@ -2,7 +2,6 @@ package registry
 
 import (
 	"bytes"
-	"time"
 
 	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/core/tombstone"
@@ -35,7 +34,7 @@ func countChunkRows(chunk *moveMessage, body []byte) (rowCount int, isValid bool
 }
 
 // importChunk queues the body of a chunk, and after the last one the acquisition of its slots.
-func (m *mover) importChunk(now clock.Time, chunk *moveMessage, body []byte, continuityAge time.Duration) {
+func (m *mover) importChunk(now clock.Time, chunk *moveMessage, body []byte, source sourceReport) {
 	rowCount, isValid := countChunkRows(chunk, body)
 	if !isValid {
 		m.environment.Metrics.CountDrop("registry_malformed")
@@ -62,7 +61,7 @@ func (m *mover) importChunk(now clock.Time, chunk *moveMessage, body []byte, con
 	}
 	if chunk.IsLast && chunk.ReceiverID == m.id {
 		for slot := range chunk.Slots.iterateSlots() {
-			m.acquireSlot(now, slot, chunk.Move, chunk.LossAge, continuityAge)
+			m.acquireSlot(now, slot, chunk.Move, chunk.LossAge, source)
 		}
 		return
 	}

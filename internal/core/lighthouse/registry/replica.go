@@ -248,7 +248,7 @@ func (r *Replica) runSteps(now clock.Time) {
 		r.lease.advance(now)
 		r.scheduler.requestAdvance(now, r.losses.settle(now))
 		if r.rejoin.isComplete && r.store.history != 0 { // The spines would take the history's naming for a loss.
-			r.scheduler.requestAdvance(now, r.group.epochs.Advance(now, r.group.spines, uint64(r.store.history), r.group.floorClock.readTime))
+			r.scheduler.requestAdvance(now, r.group.epochs.Advance(now, r.group.spines, uint64(r.store.history), r.group.readFloorTime))
 		}
 		if r.leadership != nil {
 			r.leadership.advance(now)

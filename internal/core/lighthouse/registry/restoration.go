@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 )
 
@@ -47,6 +48,17 @@ func (r *Replica) GetVersionFloor(id *identity.ID) uint64 {
 // getCurrentVersionFloor returns the floor of a slot that the group acquires now. It tolerates one wrong clock.
 func (g *group) getCurrentVersionFloor() uint64 {
 	return g.getMedian(func(status *memberStatus) uint64 { return getVersionFloor(time.Unix(int64(status.WallTime), 0)) })
+}
+
+// readFloorTime returns the group's wall time, or the time of its highest slot's floor if that is later.
+func (g *group) readFloorTime() time.Time {
+	return time.Unix(max(g.floorClock.readTime().Unix(), int64(g.store.table.maxSlotFloor/DeviceVersionGap)), 0)
+}
+
+// getExportedTime returns the Unix time whose floor outranks the versions of this group. It tolerates one wrong clock.
+func (g *group) getExportedTime(now clock.Time) uint32 {
+	floor := max(g.getCurrentVersionFloor(), g.getMedian(func(status *memberStatus) uint64 { return status.VersionFloor }), g.store.table.maxSlotFloor)
+	return g.epochs.GetClockTime(now, time.Unix(int64(floor/DeviceVersionGap), 0))
 }
 
 // getMedian returns the median of getValue over the members that have a status. Of two values it is the higher.

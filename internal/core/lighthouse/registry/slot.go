@@ -95,6 +95,7 @@ func (t *table) indexSlotRow(stored *row) {
 	}
 	t.slots[stored.getRecordedSlot()] = stored.getSlotRecord()
 	t.slotChangeCount++
+	t.maxSlotFloor = max(t.maxSlotFloor, stored.getSlotRecord().versionFloor)
 }
 
 func (t *table) getSlotRecord(slot int) slotRecord {

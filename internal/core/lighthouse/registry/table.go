@@ -42,6 +42,8 @@ type table struct {
 	// slots indexes the slot rows, and is nil until there is one.
 	slots           *[topology.SlotCount]slotRecord
 	slotChangeCount uint64
+	// maxSlotFloor is the highest slotRecord.versionFloor.
+	maxSlotFloor uint64
 	// mayHaveRestoredRows is set by a row with flagRestored, and reset by a restorationScan.
 	mayHaveRestoredRows bool
 }
