@@ -27,9 +27,14 @@ The price is the awake callee's ring, which is one round trip to its lighthouse 
 **A claim in progress is a call.** A separate claim state machine would have needed its own retransmission, refusal tags, reaction to a roam,
 reservation of room, and a way to end the attempt for a caller that has ringback. `stateClaiming` gets all of them from `call`, and only withholds events.
 
-**A claim gives up 9.5 s after the last delivery.** Pausing it until the caller's next transmission would also ring after a long outage that starts
-between the invite and the grant. It was not built: a caller with ringback never transmits again, so a pause needs a second mechanism to end that
-attempt, and the window is one round trip.
+**A claim pauses 9.5 s after the last delivery.** At first it gave up then, which ended waiting calls as `gone`. Three other ways to keep it were considered:
+
+- Forgetting the attempt loses the session. A caller with RINGING accepts no other handshake, so the phone would ring for a caller that cannot read its answer.
+- Giving the record back as pending would let another process claim it, but a record's state would no longer only rise, on which moves and copies rely.
+- Forwarding RINGING_REFRESH without a grant would save up to 10 s, but gives a ringback to a caller whose attempt may never ring.
+
+A paused claim is a call that is not active, like an ended one, so it has no timer and takes no room. A phone that suspends with one asks the leader. If that shows the phone's own claim and a
+silent caller, that caller may have a ringback. The phone therefore resumes the claim once more, and releases it only if the caller does not respond to RINGING_REFRESH.
 
 **Which wake may ring at its commit.** The first idea was a flag in the saved record, cleared at a takeover. A takeover that commits before the record is saved
 defeats it. The record now holds the last acknowledged version, and a takeover shows as a gap of at least 100,000 from it, whatever was saved.

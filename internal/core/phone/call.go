@@ -25,6 +25,9 @@ const (
 	stateAnswered
 	stateConnected
 
+	// stateClaimPaused: the callee has stopped repeating its claim, and waits for a message of the caller. It reserves no room.
+	stateClaimPaused
+
 	// In the remaining states the application has seen the call's last event.
 
 	// stateEnded: the peer may not know of the end. The keys stay to respond to its messages.
@@ -44,6 +47,10 @@ type call struct {
 	finalKind recordKind
 	// isRejectedBeforeRing is record.precedesRing for finalKind.
 	isRejectedBeforeRing bool
+	// mustRefuseClaim is set if the phone had no room for the call, or did not admit its caller, when its claim resumed.
+	mustRefuseClaim bool
+	// hasAskedCaller is set once handleClaimRecord has resumed the claim, which is then known to be committed.
+	hasAskedCaller bool
 	// isWithheld is set at both sides of a call without caller ID.
 	isWithheld bool
 	// isAuxiliary is set by Attempt.IsAuxiliary and SetAuxiliary.
@@ -58,7 +65,7 @@ type call struct {
 	// retransmitter repeats the state's request, or starts a probe if there is none.
 	retransmitter
 	liveness
-	// deadline ends the state, or in stateConnected the pending offer. In stateEnded and stateClosed
+	// deadline ends the state, or in stateConnected the pending offer. In a call that is not active
 	// it is not a timer: the entry is removed by the first Advance after it.
 	deadline clock.Time
 	// peerExpiryTime is when the peer of an ended call ends it by itself, or clock.Never.
@@ -91,7 +98,7 @@ type call struct {
 	messages *messageChannel
 }
 
-func (c *call) isActive() bool { return c.state < stateEnded }
+func (c *call) isActive() bool { return c.state < stateClaimPaused }
 
 // enterState stops the retransmissions of the previous state.
 func (c *call) enterState(state callState, deadline clock.Time) {
@@ -147,7 +154,9 @@ func (c *call) checkDeadline(now clock.Time) {
 	case stateInviting, stateRingback:
 		c.expireAttempt(now)
 	case stateClaiming:
-		c.abandonClaim(now)
+		c.expireClaim(now)
+	case stateClaimPaused:
+		c.discardPausedClaim()
 	case stateRinging:
 		c.reportEnd(now, 0, ReasonTimeout)
 		c.close(now)
@@ -193,7 +202,9 @@ func (c *call) handleRecord(now clock.Time, via path, r *record) {
 		c.handleInviting(now, via, r)
 	case stateRingback:
 		c.handleRingback(now, via, r)
-	case stateClaiming, stateRinging:
+	case stateClaiming, stateClaimPaused:
+		c.handleClaiming(now, via, r)
+	case stateRinging:
 		c.handleRinging(now, via, r)
 	case stateAnswered:
 		c.handleAnswered(now, via, r)

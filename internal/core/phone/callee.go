@@ -72,13 +72,17 @@ func (p *Phone) endRingingCall(now clock.Time, id CallID, finalKind recordKind, 
 
 // handleRepeatedInvite repeats the callee's response, unless the caller is known to have one.
 func (c *call) handleRepeatedInvite(now clock.Time, via path, delivery *signaling.Delivery, b *body) {
-	if c.state == stateClaiming && b.fragment.count == uint8(len(c.attempt.Invite.parts)) {
+	if c.hasClaim() && b.fragment.count == uint8(len(c.attempt.Invite.parts)) {
 		c.attempt.Invite.addFragment(now, via, delivery, b)
-		c.deadline = c.attempt.Invite.getClaimDeadline()
+		if c.state == stateClaiming {
+			c.deadline = c.attempt.Invite.getClaimDeadline()
+		}
 	}
 	switch {
 	case c.handleGrant(now, delivery):
 		c.sendMessage(now, via, record{kind: recordRinging})
+	case c.state == stateClaimPaused:
+		c.resumeClaim(now)
 	case c.session.noiseResponse == nil:
 	case !c.isActive():
 		c.repeatEnd(now, via)

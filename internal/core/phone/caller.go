@@ -49,6 +49,9 @@ type outgoingInvite struct {
 	// latestStartTime bounds the startTime of a held attempt. It is clock.Never until that has a provisional invite.
 	latestStartTime clock.Time
 
+	// firstFragment is the result of encodeFirstFragment, in stateRingback.
+	firstFragment []byte
+
 	// yieldTime is when the attempt loses its priority over the callee's own. It is clock.Never until they cross.
 	yieldTime clock.Time
 
@@ -186,6 +189,12 @@ func (c *call) getInviteForm() bodyType {
 		return formWithheldInvite
 	}
 	return formInvite
+}
+
+// encodeFirstFragment returns the body of invite's first transmission.
+func (c *call) encodeFirstFragment(invite *outgoingInvite) []byte {
+	first := body{form: c.getInviteForm(), id: invite.id, fragment: fragment{count: uint8(len(c.outgoing.parts))}, ciphertext: c.outgoing.parts[0]}
+	return signaling.PadBody(first.append(nil))
 }
 
 func (c *call) sendInvite(now clock.Time, via path) {
@@ -416,6 +425,7 @@ func (c *call) handleInviting(now clock.Time, via path, r *record) {
 			return
 		}
 		// Every other record comes from a callee whose claim is committed.
+		invite.firstFragment = c.encodeFirstFragment(invite)
 		c.enterState(stateRingback, invite.deadline)
 		c.claimedInvite = invite
 		c.scheduleProbe(now)

@@ -63,10 +63,15 @@ func (c *call) sendClaim(now clock.Time, via path) {
 	if usable == 0 {
 		return
 	}
+	if (c.hasCallerRingback() || c.hasAskedCaller) && !c.mustRefuseClaim {
+		// The claim is committed, and the leader would drop its body, because the attempt is no longer live.
+		c.sendMessage(now, via, record{kind: recordRingingRefresh})
+		return
+	}
 	claim := signaling.Submission{
 		Kind: signaling.KindClaim, Tag: c.lighthouseTag, HidesSender: c.isHidden(), CallID: c.attempt.ID, Nonce: p.calls.incoming.GetNonce(), To: c.peerHandle,
 	}
-	if !c.isSuppressed {
+	if !c.isSuppressed && !c.mustRefuseClaim {
 		// RINGING ends the caller's transmissions, and a grant expires at most 9.5 s after the last of them.
 		// Fragments that queue on this phone's link use up much of that time.
 		ringing, hasQueued := record{kind: recordRinging}, len(c.attempt.Invite.parts) > 1 && p.visit.estimate.isThin()
@@ -83,22 +88,30 @@ func (c *call) sendClaim(now clock.Time, via path) {
 // handleGrant processes a delivery with the committed state of the call's record, and reports whether that has caused the ring.
 func (c *call) handleGrant(now clock.Time, delivery *signaling.Delivery) (hasRung bool) {
 	c.checkDeadline(now) // The driver may not have run the timer yet.
-	if c.state != stateClaiming || delivery.State <= signaling.RecordPending || !c.phone.registration.mayRing(delivery.Tenure) {
+	if !c.hasClaim() || delivery.State <= signaling.RecordPending || !c.phone.registration.mayRing(delivery.Tenure) {
 		return false
 	}
-	t := &c.phone.calls
+	isOwnClaim := c.phone.calls.incoming.IsOwnClaim(delivery)
+	if isOwnClaim && !c.resumeClaim(now) || c.refuseClaim(now, isOwnClaim) {
+		return false
+	}
+	c.startRinging(now, delivery.Version)
+	return true
+}
+
+// refuseClaim abandons a claim whose record is decided, unless it may ring, and reports whether it did.
+func (c *call) refuseClaim(now clock.Time, isOwnClaim bool) (isRefused bool) {
 	switch screening := c.phone.screenCaller(c.peer); {
 	case screening.isBlocked():
 		c.finalKind, c.isSuppressed = recordReject, screening == ScreeningIgnore
-	case !t.incoming.IsOwnClaim(delivery):
-	case screening == ScreeningBusy || t.isReplacedByCallWithPeer(c):
+	case !isOwnClaim:
+	case screening == ScreeningBusy || c.mustRefuseClaim || c.phone.calls.isReplacedByCallWithPeer(c):
 		c.finalKind = recordRejectBusy
 	default:
-		c.startRinging(now, delivery.Version)
-		return true
+		return false
 	}
 	c.abandonClaim(now)
-	return false
+	return true
 }
 
 // isReplacedByCallWithPeer reports whether another call with the same peer, such as a crossed attempt that has rung, has taken
@@ -110,7 +123,7 @@ func (t *callTable) isReplacedByCallWithPeer(claiming *call) bool {
 
 // abandonClaim releases the record, and ends the attempt for the caller, which may have RINGING.
 func (c *call) abandonClaim(now clock.Time) {
-	c.deadline = c.attempt.Invite.getExpiryTime()
+	c.enterState(stateClaiming, c.attempt.Invite.getExpiryTime())
 	c.reportEnd(now, 0, ReasonNone)
 	if now < c.deadline {
 		c.announceEnd(now)
@@ -147,5 +160,19 @@ func (c *call) refreshForGrant(now clock.Time, via path) {
 		return
 	}
 	via.attachmentIndex, via.isLongLived = c.phone.visit.selectAttachment(via.attachmentIndex, usable), c.claimedInvite.isLongLived
+	c.phone.updateRoute(&c.claimedInvite.peerRoute, &c.peer) // With an invalid group key in the directory, the invite keeps its box.
 	c.phone.registration.sendSubmission(now, via, c.claimedInvite.newRefresh(now, via))
+}
+
+// resendForGrant follows the refresh of refreshForGrant, if the callee's leader no longer has the attempt.
+func (c *call) resendForGrant(now clock.Time) {
+	usable, via := c.phone.registration.binding.attachments, c.getPreferredPath()
+	if usable == 0 {
+		return
+	}
+	via.attachmentIndex = c.phone.visit.selectAttachment(via.attachmentIndex, usable)
+	via.isLongLived, via.priority = c.claimedInvite.isLongLived, wire.PriorityAdmittedCall
+	invite := c.claimedInvite.newRefresh(now, via)
+	invite.Kind, invite.Body = signaling.KindInvite, c.claimedInvite.firstFragment
+	c.phone.registration.sendSubmission(now, via, invite)
 }

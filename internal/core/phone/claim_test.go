@@ -87,8 +87,7 @@ func TestClaimThatCannotRingIsReleasedAndEndedForItsCaller(t *testing.T) {
 		act      func(*claimedAttempt)
 		expected recordKind
 	}{
-		"timeout": {func(a *claimedAttempt) { a.run(timing.ClaimTimeout) }, recordGone},
-		"close":   {func(a *claimedAttempt) { a.phone.EndCalls(a.now, ReasonPowerOff) }, recordGone},
+		"close": {func(a *claimedAttempt) { a.phone.EndCalls(a.now, ReasonPowerOff) }, recordGone},
 		"another nonce": {func(a *claimedAttempt) {
 			grant := a.newGrant()
 			grant.Nonce++

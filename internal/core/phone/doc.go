@@ -45,7 +45,7 @@
 // # Incoming attempts
 //
 // Package incoming holds one entry for each attempt. An invite passes through invite.go (reassembly), screening.go (the
-// decision) and claim.go (the claim and the ring). A record passes through inbox.go (requests) and report.go.
+// decision) and claim.go (the claim and the ring), with paused_claim.go if no grant arrives. A record passes through inbox.go (requests) and report.go.
 //
 // # The end of a call
 //

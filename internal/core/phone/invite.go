@@ -176,7 +176,7 @@ func (t *callTable) leaveInvite(now clock.Time, attempt *incomingAttempt) {
 	}
 }
 
-// getInviteDeadline returns when the phone stops waiting for an undecided invite to ring.
+// getInviteDeadline returns when the phone stops keeping an undecided invite.
 func (t *callTable) getInviteDeadline(invite *incomingInvite) clock.Time {
 	switch {
 	case t.phone.registration.state != StateSuspending:
@@ -198,12 +198,13 @@ func (t *callTable) advanceInvites(now clock.Time) {
 			if now >= invite.getAckTimer() {
 				t.decideInvite(now, attempt, false)
 			}
-		case invite.opened != nil && (isSuspending || now < invite.getSilenceTime()):
+		case invite.opened != nil && now >= invite.getExpiryTime() && (isSuspending || now < invite.getSilenceTime()):
 			t.releaseInvite(now, attempt)
-		case isSuspending:
-			t.leaveInvite(now, attempt)
+		case isSuspending && invite.opened == nil && invite.parts[0] != nil:
+			t.leaveInvite(now, attempt) // No further transmission would make it ring.
 		default:
-			t.incoming.RemoveUndecided(attempt) // The next fetch reports it.
+			// Only the leader knows whether the caller has left. It delivers the invite again, or else the next fetch reports it.
+			t.incoming.RemoveUndecided(attempt)
 		}
 	}
 }

@@ -24,8 +24,7 @@ func (t *callTable) encodeProvisionalInvite(now clock.Time) (invite, refresh []b
 		return nil, nil, id
 	}
 	c := t.entries[index]
-	first := body{form: c.getInviteForm(), id: c.invite.id, fragment: fragment{count: uint8(len(c.outgoing.parts))}, ciphertext: c.outgoing.parts[0]}
-	encoded := signaling.PadBody(first.append(nil))
+	encoded := c.encodeFirstFragment(c.invite)
 	if len(encoded) > signaling.MaxProvisionalBodySize || !t.phone.updateRoute(&c.invite.peerRoute, &c.peer) {
 		return nil, nil, id
 	}

@@ -108,6 +108,8 @@ func (p *Phone) handleLighthouseRefusal(now clock.Time, isPending bool, delivery
 		}
 		for _, c := range p.calls.entries {
 			switch {
+			case c.claimedInvite != nil && c.claimedInvite.tag == refusal.Tag && refusal.Reason == wire.ReasonResend:
+				c.resendForGrant(now)
 			case c.lighthouseTag != refusal.Tag:
 			case !delivery.HasFrom():
 				if c.invite != nil && delivery.Attempt != (handle.Attempt{}) {

@@ -384,6 +384,7 @@ func (g *registration) handleSupersededNotice(isPending bool, notice *signaling.
 // endTenure erases the binding and ends all calls, whose peers can no longer reach the phone.
 func (g *registration) endTenure(reason Reason) {
 	for _, c := range g.phone.calls.entries {
+		c.discardPausedClaim()
 		c.reportEnd(c.receiveTime, OutcomeTimedOut, reason) // The time only dates the release of a claim.
 	}
 	g.phone.calls.entries, g.phone.calls.inboxRequest = nil, nil

@@ -33,8 +33,8 @@ func (t *callTable) handleRecord(now clock.Time, via path, response *signaling.D
 		t.handleEndRecord(now, via, response)
 		return
 	}
-	if c := t.findIncomingCall(response.CallID); c != nil && c.state == stateClaiming && !t.incoming.IsOwnClaim(response) {
-		c.abandonClaim(now)
+	if c := t.findIncomingCall(response.CallID); c != nil {
+		c.handleClaimRecord(now, t.incoming.IsOwnClaim(response))
 	}
 	attempt := t.incoming.ReceiveRecord(now, response)
 	if attempt == nil {

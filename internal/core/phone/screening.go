@@ -42,8 +42,7 @@ func (t *callTable) decideInvite(now clock.Time, attempt *incomingAttempt, isGra
 		t.refuseInvite(now, attempt, recordGone)
 	case screening == ScreeningBusy:
 		t.refuseInvite(now, attempt, recordBusy)
-	case crossed != nil && bytes.Compare(crossed.id[:], attempt.ID[:]) < 0 && crossed.claimPriority(now):
-		// Of two crossed attempts the one with the lower call ID has priority, which both phones compute alike.
+	case crossed != nil && crossed.claimPriorityOver(now, attempt.ID):
 	case crossed == nil && t.isFull():
 		if !t.probeCallsWith(now, caller, now.Add(-invite.getAge(now))) {
 			t.refuseInvite(now, attempt, recordBusy)
@@ -120,6 +119,11 @@ func (t *callTable) findCrossedAttempt(caller *Caller) *call {
 // isCalling reports whether the phone has an outgoing call to peer that has not ended.
 func (t *callTable) isCalling(peer *Caller) bool {
 	return slices.ContainsFunc(t.entries, func(c *call) bool { return c.side == SideCaller && c.isActive() && c.isWith(peer) })
+}
+
+// claimPriorityOver reports whether the crossed attempt with id must wait. The lower call ID has priority, which both phones compute alike.
+func (c *call) claimPriorityOver(now clock.Time, id CallID) bool {
+	return bytes.Compare(c.id[:], id[:]) < 0 && c.claimPriority(now)
 }
 
 // claimPriority notes that the attempt has crossed one with a higher call ID, and reports whether that one

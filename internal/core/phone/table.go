@@ -78,7 +78,9 @@ func (p *Phone) EndCalls(now clock.Time, reason Reason) {
 		if c.state == stateRinging {
 			c.finalKind = recordGone
 		}
-		if c.isActive() {
+		if c.state == stateClaimPaused {
+			c.abandonClaim(now)
+		} else if c.isActive() {
 			c.terminate(now, reason)
 		}
 	}
@@ -142,6 +144,7 @@ func (t *callTable) insertCall(now clock.Time, c *call) {
 	t.removeExpiredCalls(now)
 	if len(t.entries)-t.countCalls((*call).isActive) >= maxEndedCalls+int(t.phone.config.MaxCalls) {
 		oldestIndex := slices.IndexFunc(t.entries, func(c *call) bool { return !c.isActive() })
+		t.entries[oldestIndex].discardPausedClaim()
 		t.entries = slices.Delete(t.entries, oldestIndex, oldestIndex+1)
 	}
 	c.phone, c.lighthouseTag = t.phone, drawNonzero[uint32](t.phone.host.config.Random)
@@ -150,7 +153,13 @@ func (t *callTable) insertCall(now clock.Time, c *call) {
 }
 
 func (t *callTable) removeExpiredCalls(now clock.Time) {
-	t.entries = slices.DeleteFunc(t.entries, func(c *call) bool { return !c.isActive() && now >= c.deadline })
+	isExpired := func(c *call) bool { return !c.isActive() && now >= c.deadline }
+	for _, c := range t.entries {
+		if isExpired(c) {
+			c.discardPausedClaim()
+		}
+	}
+	t.entries = slices.DeleteFunc(t.entries, isExpired)
 	if len(t.entries) == 0 {
 		t.entries = nil
 	}

@@ -12,9 +12,9 @@ const (
 	// AttemptRetention is how long after a transmission has passed its spine the leader keeps the attempt. It outlasts every
 	// earlier transmission, so none can revive an attempt after its CANCEL.
 	AttemptRetention = MaxFrameLifetime + FenceMargin + RetainedTimeStep
-	// ProvisionalRetention replaces it until the caller confirms a provisional invite, which takes one round trip. The fetch of a
-	// woken callee waits for that long.
-	ProvisionalRetention = CoreLifetime + RetainedTimeStep
+	// ProvisionalRetention replaces it until the caller confirms a provisional invite. The fetch of a woken callee waits for that
+	// long, so a caller may be silent for as long after its first packet as after any other.
+	ProvisionalRetention = AttemptRetention
 	// AttemptRecoveryTime is how long a new leader waits for the callers of pending records to transmit again.
 	AttemptRecoveryTime = 10 * time.Second
 	// UncommittedLifetime is how long after an attempt's start a member tries to have its record committed.

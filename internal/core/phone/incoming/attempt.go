@@ -23,7 +23,7 @@ const (
 	StateReassembling State = iota
 	// StateScreening means that the invite is complete, and that the phone has yet to decide on it.
 	StateScreening
-	// StateClaiming means that the phone has reserved a call, and waits for the grant.
+	// StateClaiming means that the phone has a call for the attempt, and waits for the grant.
 	StateClaiming
 	// StateRung means that the phone has rung, and that the application has yet to acknowledge that.
 	StateRung

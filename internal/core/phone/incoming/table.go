@@ -129,6 +129,11 @@ func (t *Table[Invite]) RemoveUndecided(attempt *Attempt[Invite]) {
 	t.removeAttempts(func(other *Attempt[Invite]) bool { return other == attempt && other.IsUndecided() })
 }
 
+// RemoveClaim forgets attempt if it is in StateClaiming, and so has not rung. Its record stays as it is.
+func (t *Table[Invite]) RemoveClaim(attempt *Attempt[Invite]) {
+	t.removeAttempts(func(other *Attempt[Invite]) bool { return other == attempt && other.state == StateClaiming })
+}
+
 // RemoveExpired forgets the attempts about which nothing more can arrive, except by a fetch.
 func (t *Table[Invite]) RemoveExpired(now clock.Time) {
 	t.removeAttempts(func(attempt *Attempt[Invite]) bool {
