@@ -1,7 +1,6 @@
 package lighthouse
 
 import (
-	"encoding/binary"
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/codec"
@@ -77,18 +76,4 @@ func (l *Lighthouse) openHandle(kind handle.Kind, sealed []byte) (handlePlaintex
 	encoded, opened := l.keyring.Open(l.buffers.handleContents[:0], kind, sealed)
 	codec.Parse(encoded, func(c *codec.Codec) { plaintext.transcode(c, kind) })
 	return plaintext, opened
-}
-
-// completeSenderHandle restores the tenure and the key of an abbreviated handle from the binding, and reports whether the result is authentic.
-func (l *Lighthouse) completeSenderHandle(abbreviated *handle.Sender) bool {
-	sealed := &l.buffers.sender
-	*sealed = *abbreviated
-	isCurrent := l.keyring.Complete(sealed[:], func(contents []byte) {
-		_, binding, _ := l.replica.LookupPrefix([handle.PrefixSize]byte(contents))
-		binary.BigEndian.PutUint64(contents[handle.LocatorSize:], binding.Tenure)
-		copy(contents[handle.SenderSize-handle.Overhead-crypt.LayerKeySize:], binding.Route.Key[:])
-	})
-	*abbreviated = *sealed
-	_, isAuthentic := l.openHandle(handle.KindSender, sealed[:])
-	return isCurrent && isAuthentic
 }

@@ -185,11 +185,7 @@ func (l *Lighthouse) handleEnvelope(now clock.Time, origin requestContext, spine
 	case signaling.EnvelopeCall:
 		l.handleSubmission(now, &origin, &envelope)
 	case signaling.EnvelopeAbbreviatedCall:
-		if l.completeSenderHandle(&envelope.Sender) {
-			l.handleSubmission(now, &origin, &envelope)
-		} else {
-			l.Metrics.CountDrop("outdated_sender_handle")
-		}
+		l.handleAbbreviatedCall(now, &origin, &envelope)
 	case signaling.EnvelopeEnrollment:
 		l.handleEnrollment(now, &origin, &envelope)
 	case signaling.EnvelopeRefresh:

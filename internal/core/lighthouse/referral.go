@@ -29,7 +29,7 @@ type referral struct {
 	// resume is sealed by the group to which the phone sends its refreshes.
 	resume handle.Resume // KindReferRegistration
 	// phone has the locator, tenure and issueMinute of the sender or recipient.
-	phone handlePlaintext // KindReferSubmission, KindReferDelivery, KindReferCopy
+	phone handlePlaintext // KindReferSubmission, KindReferDelivery, KindReferCopy, KindReferEnvelope
 	peer  handle.Peer     // KindReferPeerHandle
 	// senderGroup has sealed the From of a forward.
 	senderGroup topology.GroupID
@@ -37,14 +37,14 @@ type referral struct {
 }
 
 func (r *referral) hasPhone() bool {
-	return r.kind == signaling.KindReferSubmission || r.kind == signaling.KindReferDelivery || r.kind == signaling.KindReferCopy
+	return r.kind == signaling.KindReferSubmission || r.kind == signaling.KindReferDelivery || r.kind == signaling.KindReferCopy || r.kind == signaling.KindReferEnvelope
 }
 
 func (r *referral) transcode(c *codec.Codec) {
 	codec.Uint8(c, &r.kind)
 	codec.Uint8(c, &r.count)
 	codec.Uint8(c, &r.flags)
-	c.Require(r.kind >= signaling.KindReferRegistration && r.kind <= signaling.KindReferRecord && r.flags&^wire.PhoneFlags == 0)
+	c.Require(r.kind >= signaling.KindReferRegistration && r.kind <= signaling.KindReferEnvelope && r.flags&^wire.PhoneFlags == 0)
 	if r.kind <= signaling.KindReferSubmission {
 		codec.Uint16(c, &r.route.SpineGroup)
 		c.Array(r.route.SpineHandle[:])
@@ -242,6 +242,8 @@ func (l *Lighthouse) handleReferral(now clock.Time, frame *node.Frame) bool {
 		l.routeSubmission(now, &origin, &message.phone, message.payload)
 	case message.kind == signaling.KindReferRecord:
 		return l.handleReferredRecord(now, frame.From.Group, message.payload)
+	case message.kind == signaling.KindReferEnvelope:
+		l.handleReferredEnvelope(now, &origin, &message.phone.locator, message.payload)
 	case !forward.Parse(message.payload) || forward.Kind.GetClass() != frame.Class:
 		return false
 	case message.kind == signaling.KindReferForward:

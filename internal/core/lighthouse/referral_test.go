@@ -32,7 +32,7 @@ func TestLargestReferredRegistrationFitsTheErasedBuffer(t *testing.T) {
 }
 
 func FuzzReferral(f *testing.F) {
-	for kind := signaling.KindReferRegistration; kind <= signaling.KindReferRecord; kind++ {
+	for kind := signaling.KindReferRegistration; kind <= signaling.KindReferEnvelope; kind++ {
 		f.Add(encodeReferral(&referral{kind: kind, count: 1, payload: []byte{1}}))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {

@@ -225,11 +225,11 @@ func (c *call) sendInvite(now clock.Time, via path) {
 		// The callee may have stopped since its acknowledgment, and only the first fragment draws a receipt. A running
 		// callee acknowledges it too. An earlier one would add to the queue of a thin link.
 		header.fragment, header.ciphertext = c.outgoing.takeFragment(0)
-		c.sendByIdentity(now, getFragmentPath(via, header.fragment), &header)
+		c.sendByIdentity(now, c.outgoing.getFragmentPath(via, header.fragment), &header)
 		return
 	}
 	for header.fragment, header.ciphertext = range c.outgoing.takeFragments(c.session.isEstablished(), c.phone.visit.estimate.getMaxWindow()) {
-		c.sendByIdentity(now, getFragmentPath(via, header.fragment), &header)
+		c.sendByIdentity(now, c.outgoing.getFragmentPath(via, header.fragment), &header)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/compression"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 const (
@@ -54,6 +55,8 @@ type fragmentAck struct {
 type transfer struct {
 	parts                  [][]byte
 	acknowledged, inFlight fragmentSet
+	// sent holds the fragments that have had a transmission, and repeated those that have had several.
+	sent, repeated fragmentSet
 	// serials holds that of each fragment's latest transmission.
 	serials            [maxFragmentCount]uint8
 	nextSerial, window uint8
@@ -116,7 +119,21 @@ func (t *transfer) takeFragments(mayRequestAck bool, maxWindow uint8) iter.Seq2[
 
 func (t *transfer) takeFragment(index int) (fragment, []byte) {
 	t.serials[index], t.nextSerial, t.inFlight = t.nextSerial, t.nextSerial+1, t.inFlight|1<<index
+	t.repeated, t.sent = t.repeated|t.sent&(1<<index), t.sent|1<<index
 	return fragment{uint8(index), uint8(len(t.parts)), t.serials[index]}, t.parts[index]
+}
+
+// getFragmentPath returns the path of f, which takeFragments has just yielded. A fragment that follows an acknowledgment is a retransmission
+// if it was lost, because some faults lose every first transmission. Access links do not repeat the retransmissions of a message with several
+// fragments. Those may only be waiting behind the originals on a thin link, where each would be sent five times by both portals.
+func (t *transfer) getFragmentPath(via path, f fragment) path {
+	if t.repeated&(1<<f.index) != 0 {
+		via.flags |= wire.FlagRetransmission
+	}
+	if f.count > 1 && via.flags.Has(wire.FlagRetransmission) {
+		via.flags |= wire.FlagBestEffort
+	}
+	return via
 }
 
 // acknowledge counts a fragment as lost if a later transmission has arrived (RFC 8985). The window follows

@@ -142,17 +142,8 @@ func (c *call) sendMessage(now clock.Time, via path, message record) {
 		return
 	}
 	for message.fragment, message.data = range message.transfer.takeFragments(true, c.phone.visit.estimate.getMaxWindow()) {
-		c.sendRecord(now, getFragmentPath(via, message.fragment), &message)
+		c.sendRecord(now, message.transfer.getFragmentPath(via, message.fragment), &message)
 	}
-}
-
-// getFragmentPath keeps access links from repeating the retransmissions of a message with several fragments. Those
-// may only be waiting behind the originals on a thin link, where each would be sent five times by both portals.
-func getFragmentPath(via path, f fragment) path {
-	if f.count > 1 && via.flags.Has(wire.FlagRetransmission) {
-		via.flags |= wire.FlagBestEffort
-	}
-	return via
 }
 
 // getRecordFlags returns how the access links treat a record of kind that leaves by via.

@@ -29,7 +29,7 @@ const (
 	// EnvelopeEnrollment carries a signed enrollment.Request. It has the fields of EnvelopeFull.
 	EnvelopeEnrollment
 	// EnvelopeAbbreviatedCall is EnvelopeCall with only the first handle.AbbreviatedSenderSize bytes of the sender handle. A lighthouse
-	// drops it unless that handle belongs to the current binding.
+	// drops it unless it is sealed under the key of the current binding.
 	EnvelopeAbbreviatedCall
 )
 

@@ -50,6 +50,8 @@ const (
 	KindReferCopy Kind = 0x15
 	// KindReferRecord holds a record that the previous owner of its slot has accepted, and has not committed.
 	KindReferRecord Kind = 0x16
+	// KindReferEnvelope holds the locator and the sealed Submission of an EnvelopeAbbreviatedCall, which only the sender's binding opens.
+	KindReferEnvelope Kind = 0x17
 )
 
 // The kinds between the members of one group. The numbers from 0x70 are reserved for the routers' links.
