@@ -32,6 +32,8 @@
 //   - stranded-party, unrecorded-attempt: Two minutes after a starvation, a phone is in a call that its peer has left, or an attempt
 //     that has had a receipt has no record. One seed in 16 is such a scenario: lighthouses and spines run only in short slices,
 //     queues overflow, relays shed new work, and phones suspend whenever they are idle.
+//   - interrupted-call: An answered attempt does not connect, although its only faults are a move of slots and one gap in the access
+//     link of a phone: up to 60 s at the callee, or 6 s at the caller. One seed in 16 is such a scenario, with gaps of 1 to 130 s.
 //   - router-failed, oversized-packet, panic: A router stops without a disk fault, a datagram exceeds 1,200 bytes, or
 //     a core panics or loops.
 //

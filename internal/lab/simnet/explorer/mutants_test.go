@@ -79,6 +79,8 @@ var (
 	lostCallRules   = []string{checker.RuleLostCall.Name}
 	earlyRingRules  = []string{checker.RuleUnacknowledgedRing.Name, checker.RuleSupersededRing.Name}
 
+	interruptedCallRules = []string{explorer.RuleInterruptedCall}
+
 	ringWithoutGrant  = insert("phone", "startClaim", "isGranted = true")
 	withoutRetainedID = insert("inbox", "removeRecord", `if b.records[recordIndex].State == signaling.RecordAcknowledged {
 		b.records = slices.Delete(b.records, recordIndex, recordIndex+1)
@@ -125,6 +127,17 @@ var recordMutants = []mutant{
 	{
 		"killed-push", insert("calls", "wakeCallee", "if _, binding, _ := l.lookupCallee(now, tracked.Callee); binding.Presence == registry.PresenceAwake { return }"),
 		[]string{simnet.RuleNoRecovery},
+	},
+	{"claim-timeout", insert("phone", "expireClaim", "c.abandonClaim(now); return"), interruptedCallRules},
+	{
+		"suspension-timeout", insert("phone", "advanceInvites", `for _, attempt := range t.incoming.ListUndecided() {
+			if t.phone.registration.state == StateSuspending && now >= attempt.Invite.getSilenceTime() { t.releaseInvite(now, attempt) }
+		}`), interruptedCallRules,
+	},
+	{"held-call-id", insert("phone", "releaseHeldAttempt", "c.invite.latestStartTime = clock.Never"), []string{checker.RuleRungAndMissed.Name}},
+	{
+		"moved-envelope", append(insert("lighthouse", "referEnvelope", "return"), insert("phone", "getFragmentPath", "t.repeated = 0")...),
+		interruptedCallRules,
 	},
 }
 

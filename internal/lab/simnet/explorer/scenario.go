@@ -144,6 +144,9 @@ func NewScenario(seed uint64) *Scenario {
 	if seed%starvationScenarioPeriod == starvationSeed {
 		return newStarvationScenario(seed)
 	}
+	if seed%gapScenarioPeriod == gapSeed {
+		return newGapScenario(seed)
+	}
 	r := newRandom(seed)
 	s := &Scenario{Parameters: Parameters{
 		Seed: seed,
