@@ -125,10 +125,15 @@ func (t *callTable) isReplacedByCallWithPeer(claiming *call) bool {
 func (c *call) abandonClaim(now clock.Time) {
 	c.enterState(stateClaiming, c.attempt.Invite.getExpiryTime())
 	c.reportEnd(now, 0, ReasonNone)
-	if now < c.deadline {
-		c.announceEnd(now)
-	} else {
+	switch {
+	case now >= c.deadline:
 		c.close(now)
+	case c.phone.registration.state == StateSuspending:
+		// The lighthouses may already treat the phone as suspended, and would then deliver no receipt.
+		c.sendMessage(now, c.getPreferredPath(), record{kind: c.finalKind, precedesRing: true})
+		c.close(now)
+	default:
+		c.announceEnd(now)
 	}
 }
 

@@ -181,6 +181,22 @@ func TestLongInviteRingsAtASuspendingCalleeAfterAGapOfItsCaller(t *testing.T) {
 	})
 }
 
+func TestSuspensionWaitsForAClaimWhoseCallerIsNoLongerLiveButMayReturn(t *testing.T) {
+	t.Parallel()
+	// The phone is woken so late that its suspension follows the last time at which a grant could arrive.
+	runForGaps(t, []time.Duration{time.Second, 2 * time.Second, 3 * time.Second}, func(t *testing.T, pushDelay time.Duration) {
+		network, alice, bob := startSubscribedPair(t)
+		suspendPhone(t, network, bob)
+		network.Run(10 * time.Second)
+		bob.PushDelay = pushDelay
+		call := startCall(t, alice, bob, simnet.CallOptions{DescriptionSize: 9000})
+		network.WaitUntil(func() bool { return call.HasReceipt })
+		network.Schedule(8*time.Second, network.Isolate(alice).Heal)
+		suspendAtEachWake(network, bob, call)
+		requireConnection(t, network, call)
+	})
+}
+
 func TestCallBetweenSleepingPhonesRingsAfterAGapThatFollowsTheFirstPacket(t *testing.T) {
 	t.Parallel()
 	runForGaps(t, []time.Duration{3 * time.Second, 6 * time.Second, 7 * time.Second, 8 * time.Second}, func(t *testing.T, gap time.Duration) {
