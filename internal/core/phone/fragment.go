@@ -64,6 +64,8 @@ type transfer struct {
 	lastAck fragmentAck
 	// isAwaitingAck is set from a transmission until the next acknowledgment.
 	isAwaitingAck bool
+	// hasStalled is set once an acknowledgment has shown no progress, and the loss of a repeated fragment.
+	hasStalled bool
 	// isEager makes the first timeout or acknowledgment repeat every missing fragment. That saves a round trip,
 	// and is set for an invite that fits in thinWindow, unless the caller's own link is thin.
 	isEager bool
@@ -123,11 +125,12 @@ func (t *transfer) takeFragment(index int) (fragment, []byte) {
 	return fragment{uint8(index), uint8(len(t.parts)), t.serials[index]}, t.parts[index]
 }
 
-// getFragmentPath returns the path of f, which takeFragments has just yielded. A fragment that follows an acknowledgment is a retransmission
-// if it was lost, because some faults lose every first transmission. Access links do not repeat the retransmissions of a message with several
-// fragments. Those may only be waiting behind the originals on a thin link, where each would be sent five times by both portals.
+// getFragmentPath returns the path of f, which takeFragments has just yielded. Some faults lose every first transmission, so a repeated
+// fragment of a stalled transfer is a retransmission. While the transfer advances, the copy through the peer's other portal would congest a thin link.
+// Access links do not repeat the retransmissions of a message with several fragments.
+// Those may only be waiting behind the originals on a thin link, where each would be sent five times by both portals.
 func (t *transfer) getFragmentPath(via path, f fragment) path {
-	if t.repeated&(1<<f.index) != 0 {
+	if t.hasStalled && t.repeated&(1<<f.index) != 0 {
 		via.flags |= wire.FlagRetransmission
 	}
 	if f.count > 1 && via.flags.Has(wire.FlagRetransmission) {
@@ -146,6 +149,7 @@ func (t *transfer) acknowledge(ack fragmentAck) {
 			t.inFlight &^= 1 << index
 		}
 	}
+	t.hasStalled = t.hasStalled || ack.received&^t.acknowledged == 0 && t.repeated&^t.inFlight&^ack.received != 0
 	// The set replaces the earlier one, so a receiver that has discarded fragments gets them again.
 	t.acknowledged, t.inFlight, t.isAwaitingAck = ack.received, t.inFlight&^ack.received, false
 	t.lastAck = ack

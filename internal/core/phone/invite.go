@@ -178,15 +178,15 @@ func (t *callTable) leaveInvite(now clock.Time, attempt *incomingAttempt) {
 
 // getInviteDeadline returns when the phone stops keeping an undecided invite.
 func (t *callTable) getInviteDeadline(invite *incomingInvite) clock.Time {
-	switch {
+	switch silenceTime := invite.arrivalTime.Add(timing.SuspensionSilenceTimeout); {
 	case t.phone.registration.state != StateSuspending:
 		return invite.getExpiryTime()
 	case invite.opened == nil && invite.parts[0] == nil && t.incoming.IsOwnClaim(&invite.delivery): // No other process can ring for it.
-		return invite.getSilenceTime()
+		return silenceTime
 	case invite.opened == nil && !t.phone.IsDownloading():
 		return invite.arrivalTime
 	default:
-		return min(invite.getExpiryTime(), invite.getSilenceTime())
+		return min(invite.getExpiryTime(), silenceTime)
 	}
 }
 

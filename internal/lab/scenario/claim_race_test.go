@@ -44,14 +44,25 @@ func TestLostGrantIsRepeated(t *testing.T) {
 	require.True(t, grants.HasMatched())
 }
 
-func TestCallerLearnsThatNoGrantHasArrived(t *testing.T) {
+func TestCallerWithARingbackGetsItsRingOnceGrantsArriveAgain(t *testing.T) {
+	t.Parallel()
+	network, alice, bob := startPair(t)
+	grants := network.Drop(simnet.IsGrant)
+	call := startLongCall(t, alice, bob)
+	network.WaitUntil(call.HasRingback)
+	require.False(t, network.RunUntil(call.HasOutcome, 2*timing.MaxFrameLifetime))
+	grants.Remove()
+	require.True(t, network.RunUntil(call.HasRung, timing.RingbackCheckInterval+ringTarget))
+}
+
+func TestAttemptThatNeverGetsItsGrantTimesOutAndIsMissed(t *testing.T) {
 	t.Parallel()
 	network, alice, bob := startPair(t)
 	network.Drop(simnet.IsGrant)
-	call := startLongCall(t, alice, bob)
-	network.WaitUntil(call.HasRingback)
-	require.True(t, network.RunUntil(call.HasOutcome, 2*timing.MaxFrameLifetime), "the caller has a ringback, and nothing rings")
-	network.WaitUntil(call.IsReported)
+	call := alice.Call(bob)
+	network.WaitUntil(call.HasRingback, call.HasOutcome)
+	requireOutcome(t, call, phone.OutcomeTimedOut, phone.ReasonTimeout)
+	require.True(t, network.RunUntil(call.IsReported, ringTarget))
 	require.Empty(t, call.Rings)
 	require.Equal(t, []string{"missed"}, getReportStates(call))
 }

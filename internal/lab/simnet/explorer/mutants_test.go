@@ -130,13 +130,14 @@ var recordMutants = []mutant{
 	},
 	{"claim-timeout", insert("phone", "expireClaim", "c.abandonClaim(now); return"), interruptedCallRules},
 	{
-		"suspension-timeout", insert("phone", "advanceInvites", `for _, attempt := range t.incoming.ListUndecided() {
+		"suspension-timeout", append(insert("phone", "advanceInvites", `for _, attempt := range t.incoming.ListUndecided() {
 			if t.phone.registration.state == StateSuspending && now >= attempt.Invite.getSilenceTime() { t.releaseInvite(now, attempt) }
-		}`), interruptedCallRules,
+		}`), insert("phone", "getInviteDeadline", "if t.phone.registration.state == StateSuspending { return invite.getSilenceTime() }")...),
+		interruptedCallRules,
 	},
 	{"held-call-id", insert("phone", "releaseHeldAttempt", "c.invite.latestStartTime = clock.Never"), []string{checker.RuleRungAndMissed.Name}},
 	{
-		"moved-envelope", append(insert("lighthouse", "referEnvelope", "return"), insert("phone", "getFragmentPath", "t.repeated = 0")...),
+		"moved-envelope", append(insert("lighthouse", "referEnvelope", "return"), insert("phone", "getFragmentPath", "t.hasStalled = false")...),
 		interruptedCallRules,
 	},
 }
