@@ -50,7 +50,7 @@ func (t *callTable) handleRecord(now clock.Time, via path, response *signaling.D
 		Caller: opened.caller, Time: time.Unix(60*int64(response.UnixMinute), 0), IsUnconfirmed: response.State == signaling.RecordClaimed,
 	}
 	switch {
-	case isAuthentic && attempt.HasYielded && t.isCalling(&opened.caller):
+	case isAuthentic && attempt.HasYielded && t.hasReachedPeer(&opened.caller):
 		t.incoming.Acknowledge(now, attempt) // The caller's statement alone would let any member call without a report.
 	case isAuthentic:
 		t.screenReport(now, attempt, report)

@@ -98,7 +98,7 @@ func TestRingIsAcknowledgedByTheNextMessageOrByARequest(t *testing.T) {
 func TestOnlyAnAttemptThatHasYieldedToACallOfThePhoneNeedsNoReport(t *testing.T) {
 	for name, test := range map[string]struct{ hasYielded, isCalling, hasRingback, isReported bool }{
 		"crossed":                             {true, true, true, false},
-		"crossed, and RINGING is late":        {true, true, false, false},
+		"crossed, and RINGING is lost":        {true, true, false, true},
 		"a call back during the ringback":     {false, true, true, true},
 		"the own attempt gets no response":    {false, true, false, true},
 		"the caller's statement has no basis": {true, false, false, true},

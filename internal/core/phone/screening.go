@@ -116,9 +116,11 @@ func (t *callTable) findCrossedAttempt(caller *Caller) *call {
 	return t.findCallWith(caller, stateInviting)
 }
 
-// isCalling reports whether the phone has an outgoing call to peer that has not ended.
-func (t *callTable) isCalling(peer *Caller) bool {
-	return slices.ContainsFunc(t.entries, func(c *call) bool { return c.side == SideCaller && c.isActive() && c.isWith(peer) })
+// hasReachedPeer reports whether the phone has an outgoing call to peer that has had its ringback, and has not ended.
+func (t *callTable) hasReachedPeer(peer *Caller) bool {
+	return slices.ContainsFunc(t.entries, func(c *call) bool {
+		return c.side == SideCaller && c.state >= stateRingback && c.isActive() && c.isWith(peer)
+	})
 }
 
 // claimPriorityOver reports whether the crossed attempt with id must wait. The lower call ID has priority, which both phones compute alike.
