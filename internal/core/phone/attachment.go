@@ -43,9 +43,9 @@ type portalConnections struct {
 	mapping                      mappingSearch
 	estimate                     pathEstimate
 	throttleExpiry               clock.Time
-	// leaseCheckTime, unless zero, ends the period after a handshake in which every packet carries a lease.
-	leaseCheckTime clock.Time
-	download       *download
+	// proofTimer, unless zero, is the timer of advanceProofs.
+	proofTimer clock.Time
+	download   *download
 	// unreachableHomes is the latest access.PortalStatus.UnreachableHomes, or nil if that is empty.
 	unreachableHomes *topology.HomeSet
 	outage           *outage
@@ -54,7 +54,7 @@ type portalConnections struct {
 }
 
 func (v *portalConnections) getNextTimer() clock.Time {
-	next := min(v.keepaliveTimer, v.mappingTimer, v.mapping.timer, v.getWatchTimer(), v.getSearchTimer(), v.getLeaseCheckTimer())
+	next := min(v.keepaliveTimer, v.mappingTimer, v.mapping.timer, v.getWatchTimer(), v.getSearchTimer(), v.getProofTimer())
 	for index := range v.attachments {
 		a := &v.attachments[index]
 		next = min(next, a.timer, a.retireTimer, a.getRepairTimer(), v.getRedirectTimer(index))
@@ -98,8 +98,9 @@ type attachment struct {
 	echo, lastEcho uint32
 	// unansweredCount counts the handshakes or keepalives since the portal last answered.
 	unansweredCount uint8
-	// leasePolicy is that of the latest lease that the portal has or will get, or zero.
-	leasePolicy access.RepairPolicy
+	proofState      proofState
+	// proofCopyCount counts the leases that have accompanied the exchange of proofRequested.
+	proofCopyCount uint8
 
 	isEstablished, isIsolated, hasStalled bool
 	// isPortalStalling is the latest access.PortalStatus.Stalling.
@@ -108,7 +109,7 @@ type attachment struct {
 	groupOutage access.GroupOutage
 	// isCertificateValid is the result of recordPortalTime.
 	isCertificateValid bool
-	// isRefreshDue is set during a periodic keepalive exchange, and isFullSizeDue if it starts with a full packet.
+	// isRefreshDue is set during a periodic keepalive exchange or that of a proof, and isFullSizeDue if it starts with a full packet.
 	isRefreshDue, isFullSizeDue bool
 	// isCookiePending makes timer send the same initiation again.
 	isCookiePending bool
@@ -158,7 +159,7 @@ func (v *portalConnections) start(now clock.Time, region topology.GroupID) {
 	}
 	v.phone.registration.spineGroup, v.unreachableSpines = 0, 0
 	v.region, v.phone.registration.requestTimer, v.throttle, v.phone.registration.login.deferralEnd = region, clock.Never, 0, 0
-	v.schedule, v.leaseCheckTime = keepaliveSchedule{}, 0
+	v.schedule, v.proofTimer = keepaliveSchedule{}, 0
 	v.scheduleKeepalives(now, timing.KeepaliveInterval)
 	v.mapping, v.estimate = mappingSearch{timer: clock.Never, upper: longestMappingIndex}, pathEstimate{roundTrip: v.estimate.roundTrip, registrationTime: v.estimate.registrationTime}
 	v.mappingTimer = now.Add(v.mapping.getRefreshInterval())
@@ -211,8 +212,8 @@ func (v *portalConnections) advance(now clock.Time) {
 		v.startEarlyRequest(now)
 	}
 	v.advanceMappingSearch(now)
-	v.advanceLeaseCheck(now)
 	v.advanceKeepalives(now)
+	v.advanceProofs(now)
 	v.advanceWatch(now)
 	v.advanceSearch(now)
 	for index := range v.attachments {

@@ -76,7 +76,7 @@
 // # Leases
 //
 // A phone asks its portals for a lease of the time to its next keepalive, plus 35 s, plus a uniform draw below each of
-// the intervals 25, 40 and 64 s other than its own. Its keepalives start at a random phase. For up to 3 s after a handshake
-// its other packets carry a lease too, and a keepalive follows if a portal got none. A new attachment then looks like an old one.
-// The initiations of a wake carry a lease too. A lease that needs no reply waits for another packet, for at most 7 s after a call's message.
+// the intervals 25, 40 and 64 s other than its own. Its keepalives start at a random phase, so a new attachment looks like an old one.
+// Until a portal has confirmed the first lease, each packet carries one, and proof.go sends a keepalive if none has been confirmed after 4 s.
+// A lease that needs no reply waits for another packet, for at most 7 s after a call's message.
 package phone

@@ -29,7 +29,7 @@ func (v *portalConnections) restoreRoundTrip(milliseconds uint16) {
 		v.estimate.roundTrip = time.Duration(milliseconds) * time.Millisecond
 	}
 	if v.isClockInSync {
-		v.estimate.recent.addRoundTrip(v.estimate.roundTrip) // It gives the first lease its repair policy.
+		v.estimate.recent.addRoundTrip(v.estimate.roundTrip) // It gives the initiations their repair policy.
 	}
 }
 
@@ -157,7 +157,7 @@ func (v *portalConnections) sealEarlyFrame(now clock.Time, index int) []byte {
 	// That would not bring a callee its invite.
 	isShortLink := v.estimate.getRepairTimeout() <= timing.MaxUnduplicatedTimeout
 	via.flags = via.flags.With(wire.FlagBestEffort, !hello.IsRetry && g.isWakingToCall() && isShortLink)
-	frame := v.newFrameRequest(now, via, &r.route, wire.ClassRegister, g.getRequestPayloads(now)[0])
+	frame := v.newFrameRequest(via, &r.route, wire.ClassRegister, g.getRequestPayloads(now)[0])
 	return hello.SealEarlyFrame(frame.Append(v.phone.host.outbound[0][:0]))
 }
 

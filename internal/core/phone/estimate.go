@@ -44,10 +44,6 @@ type pathEstimate struct {
 	// followsEarlyRequest is set until the first periodic keepalives of a wake whose request was in an initiation.
 	followsEarlyRequest bool
 	recent              recentSamples
-	// dueSampleCount is the number of keepalives' round trips that must still replace those of handshakes in recent. A handshake's
-	// is longer by its larger packets, its key exchange and the start of the radio, so a policy that rests on it would date the attachment.
-	// remainingCheckCount bounds the lease checks that wait for them.
-	dueSampleCount, remainingCheckCount uint8
 }
 
 // GetRoundTrip returns the smoothed round trip to the portals, or zero before the first sample.
@@ -185,3 +181,47 @@ func getFrameLifetime(class wire.Class, via path) time.Duration {
 
 // IsLinkTooSlow reports whether a full packet's round trip to the portals exceeds timing.MaxRoundTrip.
 func (p *Phone) IsLinkTooSlow() bool { return p.visit.estimate.isSlowerThan(timing.MaxRoundTrip) }
+
+// recentSamples describes the access link without a history. Zero means unknown.
+type recentSamples struct {
+	// roundTripMilliseconds holds the latest two round trips, which normally come from different portals.
+	roundTripMilliseconds [2]uint16
+	fullSizeMilliseconds  uint16
+}
+
+func convertToMilliseconds(duration time.Duration) uint16 {
+	return uint16(min(max(duration.Milliseconds(), 1), math.MaxUint16))
+}
+
+func (s *recentSamples) addRoundTrip(sample time.Duration) {
+	latest := convertToMilliseconds(sample)
+	if s.roundTripMilliseconds[0] == 0 {
+		s.roundTripMilliseconds[0] = latest
+	}
+	s.roundTripMilliseconds = [2]uint16{latest, s.roundTripMilliseconds[0]}
+}
+
+// getRoundTrip returns the shorter sample.
+func (s *recentSamples) getRoundTrip() time.Duration {
+	return time.Duration(min(s.roundTripMilliseconds[0], s.roundTripMilliseconds[1])) * time.Millisecond
+}
+
+// getEstimate returns the estimate of a new visit whose only sample is the class of the round trip.
+func (s *recentSamples) getEstimate() pathEstimate {
+	classes := timing.RoundTripClasses[:]
+	index, _ := slices.BinarySearch(classes[:len(classes)-1], s.getRoundTrip())
+	return pathEstimate{
+		roundTrip: classes[index], minMilliseconds: convertToMilliseconds(s.getRoundTrip()),
+		fullSizeRoundTrip: time.Duration(s.fullSizeMilliseconds) * time.Millisecond,
+	}
+}
+
+func (s *recentSamples) lacksFullSizeSample() bool {
+	estimate := s.getEstimate()
+	return estimate.mayBeThin() && estimate.fullSizeRoundTrip == 0
+}
+
+func (s *recentSamples) getRepairPolicy() access.RepairPolicy {
+	estimate := s.getEstimate()
+	return estimate.getRepairPolicy()
+}

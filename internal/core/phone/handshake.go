@@ -58,7 +58,7 @@ func (v *portalConnections) openHandshake(now clock.Time, index int, hello acces
 func (v *portalConnections) createInitiator(now clock.Time, a *attachment, hello access.Hello) bool {
 	config := &v.phone.host.config
 	if hello.Seed != (crypt.LayerKey{}) && !hello.IsSuccessor {
-		hello.Timestamp, hello.Lease = access.NewTimestamp(config.ReadWallClock()), v.drawLease(now)
+		hello.Timestamp, hello.Lease.Policy = access.NewTimestamp(config.ReadWallClock()), v.estimate.recent.getRepairPolicy()
 	}
 	initiator, err := access.NewInitiatorWithHello(a.portal.PublicKey, hello, config.Random)
 	if err != nil {
@@ -222,7 +222,7 @@ func (v *portalConnections) establishAttachment(now clock.Time, index int, sessi
 	*a = attachment{
 		portal: a.portal, session: *session, token: handshakeResponse.Token, resetToken: handshakeResponse.ResetToken,
 		timer: clock.Never, retireTimer: clock.Never, sendTime: sendTime, receiveTime: now, isEstablished: true,
-		leasePolicy: a.initiator.Hello.Lease.Policy, deliverySecret: a.initiator.Hello.FindSecret(handshakeResponse),
+		deliverySecret: a.initiator.Hello.FindSecret(handshakeResponse),
 	}
 	v.needsUpgrade, v.isAwaitingDirectoryVersion = false, false
 	v.compareClock(index, handshakeResponse)
@@ -232,7 +232,7 @@ func (v *portalConnections) establishAttachment(now clock.Time, index int, sessi
 	a.bounds.ObserveRoundTrip(handshakeResponse.PortalTime, requestTime, now)
 	roundTripTime := now.Sub(sendTime)
 	v.measureRoundTrip(now, roundTripTime)
-	v.scheduleLeaseCheck(now)
+	v.scheduleProof(now, index, now.Sub(requestTime))
 	if index == 0 {
 		v.mapping.restartTest(now.Add(v.getMappingTestDelay()))
 	}

@@ -47,6 +47,9 @@ func (v *portalConnections) applyPortalStatus(now clock.Time, index int, portalS
 	if group := g.binding.spineGroup; !portalStatus.Isolated && (a.isIsolated || v.unreachableSpines.Contains(group) && !portalStatus.UnreachableSpines.Contains(group)) {
 		v.phone.calls.expediteTransmissions(now)
 	}
+	if r := g.request; a.isIsolated && !portalStatus.Isolated && r != nil && g.isRoaming() && !r.isRefused && !r.isPaused {
+		r.timer = min(r.timer, now) // The phone misses calls for the rest of its backoff.
+	}
 	a.isIsolated = portalStatus.Isolated
 	v.startOutage(now)
 	switch confirmationTime := a.isolationTime.Add(timing.IsolationTimeout); {

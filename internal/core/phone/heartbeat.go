@@ -48,7 +48,7 @@ func (v *portalConnections) sendHeartbeat(now clock.Time) {
 	}
 	index = v.selectAttachment(index, usable)
 	request := v.attachments[index].newHeartbeat()
-	v.addLease(now, index, &request, false)
+	v.addLease(now, index, &request)
 	v.attachments[index].sendTime = now
 	v.sendRequest(&v.attachments[index], &request)
 }

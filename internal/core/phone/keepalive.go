@@ -48,6 +48,7 @@ func (v *portalConnections) sendKeepalive(now clock.Time, index int) {
 	case v.shouldKeepSilentPortal(index):
 		a.timer = now.Add(v.phone.host.drawInterval(timing.SilentPortalSchedule, 1))
 	default:
+		v.sendDetach(index) // The portal may still receive.
 		v.replaceAttachment(now, index)
 		return
 	}
@@ -58,10 +59,9 @@ func (v *portalConnections) sendKeepalive(now clock.Time, index int) {
 		IsFullSize: a.isFullSizeDue && now == a.requestTime,
 	}
 	if a.isRefreshDue {
-		request.Lease = v.drawLease(now)
-		a.leasePolicy, v.schedule.owedLeases = request.Lease.Policy, v.schedule.owedLeases&^(1<<index)
+		v.renewLease(now, index, &request)
 	} else {
-		v.addLease(now, index, &request, false)
+		v.addLease(now, index, &request)
 	}
 	a.lastEcho, a.sendTime = request.Echo, now
 	v.sendRequest(a, &request)
@@ -100,6 +100,7 @@ func (v *portalConnections) handleKeepaliveReply(now clock.Time, index int, repl
 		return
 	}
 	if a.bounds.RevealsStop(reply.PortalTime, sendTime, now) {
+		v.sendDetach(index)
 		v.replaceAttachment(now, index) // The sample would revive frames that have expired.
 		return
 	}
@@ -111,8 +112,9 @@ func (v *portalConnections) handleKeepaliveReply(now clock.Time, index int, repl
 	}
 	if a.isRefreshDue {
 		v.measureExchange(now, index, now.Sub(sendTime), reply.Echo == a.echo)
-		v.correctLease(now, index)
+		a.confirmProof(proofRequested)
 	}
+	a.confirmProof(proofSent)
 	a.unansweredCount, a.timer, a.isRefreshDue, a.isFullSizeDue = 0, clock.Never, false, false
 	v.reportedLost &^= 1 << index
 	v.handleDirectoryVersion(now, index, reply.DirectoryVersion)
@@ -132,7 +134,6 @@ func (v *portalConnections) measureExchange(now clock.Time, index int, roundTrip
 		e.recent.addRoundTrip(min(roundTrip, e.recent.getRoundTrip()))
 	default:
 		v.measureRoundTrip(now, roundTrip)
-		e.dueSampleCount = max(e.dueSampleCount, 1) - 1
 	}
 }
 
@@ -194,13 +195,16 @@ func (v *portalConnections) refreshMapping(now clock.Time, index int) {
 		v.mappingTimer = min(v.mappingTimer, dueTime)
 		return
 	}
-	v.sendEmpty(now, index, false)
+	v.sendEmpty(now, index, access.RepairPolicy{})
 }
 
-// sendEmpty sends an acknowledgment, and a lease if one is due. isRepaired is that of addLease.
-func (v *portalConnections) sendEmpty(now clock.Time, index int, isRepaired bool) {
-	request := access.Request{Kind: access.MessageEmpty}
-	v.addLease(now, index, &request, isRepaired)
+// sendEmpty sends an acknowledgment, with policy unless that is zero, and a lease if one is due.
+func (v *portalConnections) sendEmpty(now clock.Time, index int, policy access.RepairPolicy) {
+	request := access.Request{Kind: access.MessageEmpty, Lease: access.Lease{Policy: policy}}
+	v.addLease(now, index, &request)
+	if request.Lease != (access.Lease{}) {
+		request.Kind = access.MessageLease
+	}
 	v.attachments[index].sendTime = now
 	v.sendRequest(&v.attachments[index], &request)
 }
@@ -215,7 +219,7 @@ func (v *portalConnections) selectStandby(isFullSizeDue bool) attachmentSet {
 		return 0
 	case v.estimate.followsEarlyRequest && !v.estimate.recent.lacksFullSizeSample():
 		return bothAttachments
-	case isFullSizeDue || v.leaseCheckTime != 0:
+	case isFullSizeDue || v.proofTimer != 0:
 		return 0
 	default:
 		v.schedule.standbyIndex ^= 1

@@ -17,10 +17,14 @@ func (v *portalConnections) sendFrame(now clock.Time, via path, r *route, class 
 	if via.isCritical && !via.flags.Has(wire.FlagRetransmission) {
 		via.flags |= wire.FlagBothPortals
 	}
-	request := v.newFrameRequest(now, via, r, class, payload)
+	request := v.newFrameRequest(via, r, class, payload)
 	request.Deadline, request.ClockEpoch = a.bounds.GetEarliest(deadline), a.bounds.GetEpoch()
 	a.sendTime = now
-	v.addLease(now, via.attachmentIndex, &request, !via.flags.Has(wire.FlagBestEffort))
+	if class == wire.ClassRegister {
+		v.renewLease(now, via.attachmentIndex, &request)
+	} else {
+		v.addLease(now, via.attachmentIndex, &request)
+	}
 	if via.flags.Has(wire.FlagBestEffort) {
 		v.estimate.overlapped = bothAttachments
 		v.sendRequest(a, &request)
@@ -34,14 +38,16 @@ func (v *portalConnections) sendFrame(now clock.Time, via path, r *route, class 
 	v.transmitFrames(now, a)
 }
 
-// newFrameRequest leaves the deadline to the caller.
-func (v *portalConnections) newFrameRequest(now clock.Time, via path, r *route, class wire.Class, payload []byte) access.Request {
+// newFrameRequest leaves the deadline and the lease to the caller.
+func (v *portalConnections) newFrameRequest(via path, r *route, class wire.Class, payload []byte) access.Request {
 	request := access.Request{
 		Kind: access.MessageFrame, Class: class, Flags: via.flags, Priority: via.priority, SpineGroup: r.spineGroup, RelayGeneration: r.relayGeneration, Tag: via.tag,
 		Payload: payload,
 	}
-	if class == wire.ClassRegister {
-		request.Lease = v.drawLease(now)
+	// A refresh draws no response. Nor does a best-effort frame draw a repaired one, but it may acknowledge fragments that fill a thin link.
+	isRefresh := class == wire.ClassRegister && via.tag == 0
+	if policy := v.estimate.recent.getRepairPolicy(); !isRefresh && (policy.IsThin || !via.flags.Has(wire.FlagBestEffort)) {
+		request.Lease.Policy = policy
 	}
 	if otherIndex := 1 - via.attachmentIndex; r.getNamed().contains(otherIndex) {
 		request.OtherToken = v.attachments[otherIndex].token
@@ -103,7 +109,7 @@ func (v *portalConnections) advanceRepair(now clock.Time, index int) {
 		v.rerouteFrames(now, index)
 	}
 	if a.session.IsAcknowledgmentDue && now >= a.acknowledgmentTime {
-		v.sendEmpty(now, index, true)
+		v.sendEmpty(now, index, v.estimate.recent.getRepairPolicy())
 	}
 }
 
@@ -148,6 +154,9 @@ func (v *portalConnections) handleMessage(now clock.Time, index int, incoming *a
 	}
 	if !a.sender.IsIdle() {
 		a.sender.HandleAcknowledgment(now, &v.phone.host.pool, v.estimate.getRepairPolicy(), incoming.Acknowledgment)
+		if a.sender.IsIdle() {
+			a.confirmProof(proofSent)
+		}
 		v.transmitFrames(now, a)
 	}
 	if !isNew {

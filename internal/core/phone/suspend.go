@@ -82,6 +82,9 @@ func (g *registration) advanceSuspension(now clock.Time) {
 		h.acknowledged = g.phone.calls.incoming.ListAcknowledgments(signaling.MaxSuspensionCalls)
 	}
 	via := g.phone.visit.startTransmission(now, &g.pushState.retransmitter, g.binding.attachments, timing.InCallSchedule)
+	if g.pushState.transmissionCount == 1 {
+		g.phone.visit.withdrawProofs(now, via.attachmentIndex)
+	}
 	for _, e := range g.phone.outbox.entries {
 		if e.awaitsReceipt() {
 			// A suspension that passes after an outage would otherwise precede the end's next transmission.

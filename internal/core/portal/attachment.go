@@ -16,25 +16,24 @@ const (
 	maxUnregistered = maxAttachments / 4
 )
 
-// attachment is all that a portal knows about a phone. It holds no statistics and no time of a packet, so a
+// attachment is all that a portal knows about a phone. It holds no statistics, no time of a packet and nothing that the phone has measured, so a
 // caller cannot mark a callee's attachment by calling or waking it. It holds no pointer either, so the
 // garbage collector does not scan the table.
 type attachment struct {
 	session  access.Session
 	delivery uint64
 	endpoint access.Endpoint
-	// policy and remainingSweeps are those of the phone's latest access.Lease.
-	policy          access.RepairPolicy
-	remainingSweeps uint8
+	// repairNumber is the index in the repairTable plus one, or zero.
+	repairNumber uint32
 	// isRegistered is set once a lighthouse has committed a registration that names the attachment.
 	isRegistered bool
-	// isUnproven is set from a handshake without a cookie until the first packet, registration or sweep.
+	// isUnproven is set from a handshake without a cookie until the first packet or registration. It does not affect the lease.
 	isUnproven bool
 	// awaitsRedirect is set for a successor until it isRegistered. Its initiation may be a replay, whose sender must not see the phone's frames.
 	awaitsRedirect bool
-	// repairNumber is the index in the repairTable plus one, or zero.
-	repairNumber uint32
-	quota        frameQuota
+	// remainingSweeps is the rest of the phone's latest access.Lease, or of timing.InitialLeaseDuration.
+	remainingSweeps uint8
+	quota           frameQuota
 }
 
 // removeSourceHash returns from as an attachment stores it. In place of a WebSocket's IP, the driver passes the byte 1,
@@ -102,7 +101,7 @@ func (p *Portal) countSweeps(now clock.Time, duration time.Duration) uint8 {
 func (p *Portal) renewLease(now clock.Time, entry *attachment, lease access.Lease, isNewest bool) {
 	sweepCount := p.countSweeps(now, time.Duration(lease.Seconds)*time.Second)
 	if isNewest || sweepCount > entry.remainingSweeps {
-		entry.remainingSweeps, entry.policy = sweepCount, lease.Policy
+		entry.remainingSweeps = sweepCount
 	}
 }
 
@@ -111,13 +110,13 @@ func (p *Portal) renewLease(now clock.Time, entry *attachment, lease access.Leas
 func (p *Portal) sweepAttachments(now clock.Time) {
 	elapsed := now.Sub(p.sweepTime).Truncate(timing.AttachmentSweepInterval) + timing.AttachmentSweepInterval
 	p.sweepTime = p.sweepTime.Add(elapsed)
-	p.awaitedDeliveries.eraseOldest()
+	p.awaitedDeliveries.eraseOldest(now)
 	sweepCount := int64(elapsed / timing.AttachmentSweepInterval)
 	for entry := range p.attachments.visitBatch(0, 1) {
 		if int64(entry.remainingSweeps) < sweepCount {
 			p.removeAttachment(entry)
 		} else {
-			entry.remainingSweeps, entry.isUnproven = entry.remainingSweeps-uint8(sweepCount), false
+			entry.remainingSweeps -= uint8(sweepCount)
 		}
 	}
 }
@@ -126,7 +125,7 @@ func (p *Portal) sweepAttachments(now clock.Time) {
 func (p *Portal) GetLease(endpoint access.Endpoint) access.Lease {
 	for entry := range p.attachments.visitBatch(0, 1) {
 		if entry.endpoint == endpoint {
-			return access.Lease{Seconds: entry.remainingSweeps * uint8(timing.AttachmentSweepInterval/time.Second), Policy: entry.policy}
+			return access.Lease{Seconds: entry.remainingSweeps * uint8(timing.AttachmentSweepInterval/time.Second), Policy: p.repairs.getPolicy(entry)}
 		}
 	}
 	return access.Lease{}

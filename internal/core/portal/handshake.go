@@ -73,14 +73,12 @@ func (p *Portal) completeHandshake(now clock.Time, from access.Endpoint, initiat
 		session: session, delivery: delivery, endpoint: removeSourceHash(from),
 		remainingSweeps: p.countSweeps(now, timing.InitialLeaseDuration), isUnproven: isUnproven, awaitsRedirect: hello.IsSuccessor,
 	}
-	if hello.Lease.Seconds != 0 {
-		p.renewLease(now, &entry, hello.Lease, true)
-	}
 	entry.quota.refill(p.Random.Uint64())
 	p.attachments.insertEntry(&entry)
 	if p.awaitedDeliveries.takeDelivery(delivery) {
 		p.markRegistered(p.attachments.findByID(initiation.ID))
 	}
+	p.holdPolicy(now, p.attachments.findByID(initiation.ID), hello.Lease.Policy)
 	p.socket.SendPacket(from, response)
 	switch {
 	case len(initiation.EarlyFrame) == 0:

@@ -93,6 +93,13 @@ func (f *fixture) attach() *testPhone {
 	return &testPhone{session, handshakeResponse}
 }
 
+// attachAndProve returns a phone whose attachment has the longest lease.
+func (f *fixture) attachAndProve() *testPhone {
+	phone := f.attach()
+	f.sendRequest(phone, &access.Request{Kind: access.MessageLease, Lease: access.Lease{Seconds: uint8(timing.MaxLeaseDuration / time.Second)}})
+	return phone
+}
+
 func (f *fixture) sendRequest(phone *testPhone, request *access.Request) access.Packet {
 	return f.exchange(phoneEndpoint, phone.session.Seal(nil, request.Append(nil)))
 }
@@ -192,15 +199,15 @@ func TestUnregisteredAttachmentsAreBoundedAndEvictOnlyEachOther(t *testing.T) {
 }
 
 func TestAttachmentExpiresWithoutPeriodicKeepalivesDespiteStalls(t *testing.T) {
-	for name, step := range map[string]time.Duration{"backlog": time.Second, "pauses": timing.InitialLeaseDuration / 3} {
+	for name, step := range map[string]time.Duration{"backlog": time.Second, "pauses": 33 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			departed, present := f.attach(), f.attach()
+			departed, present := f.attachAndProve(), f.attachAndProve()
 			f.deliver(departed, wire.FlagRegistered)
 			start := f.now
 			f.network.QueueDelay = time.Second
 			for f.now.Sub(start) < 3*time.Minute {
-				require.True(t, f.GetAttachmentCount() == 2 || f.now.Sub(start) > timing.InitialLeaseDuration)
+				require.True(t, f.GetAttachmentCount() == 2 || f.now.Sub(start) >= timing.MaxLeaseDuration)
 				f.advance(step)
 				f.sent = nil
 				f.sendRequest(present, &access.Request{Kind: access.MessageKeepalive, Lease: access.Lease{Seconds: 60}})
@@ -222,7 +229,7 @@ func TestLeaseIsBoundedAndNotShortenedByADelayedPacket(t *testing.T) {
 	delayed, newest := sealKeepalive(1), sealKeepalive(255)
 	f.exchange(phoneEndpoint, newest)
 	f.exchange(phoneEndpoint, delayed)
-	f.advance(timing.MaxLeaseDuration)
+	f.advance(timing.MaxLeaseDuration - time.Nanosecond)
 	require.Equal(t, 1, f.GetAttachmentCount())
 	f.advance(timing.AttachmentSweepInterval)
 	require.Zero(t, f.GetAttachmentCount())
@@ -243,7 +250,7 @@ func TestPortalForwardsOneCopyAndAcknowledgesEach(t *testing.T) {
 
 func TestRepairLeavesNoTraceInTheAttachment(t *testing.T) {
 	f := newFixture(t)
-	phone := f.attach()
+	phone := f.attachAndProve()
 	f.advance(timing.AttachmentSweepInterval)
 	entry := f.attachments.findByID(phone.session.ID)
 	expected := *entry
@@ -254,6 +261,7 @@ func TestRepairLeavesNoTraceInTheAttachment(t *testing.T) {
 	}
 	require.Len(t, f.sent, 1+5, "the keepalive's reply, and five copies of the unacknowledged frame")
 	expected.session = entry.session // Its counters started at random values.
+	expected.remainingSweeps -= uint8(timing.CoreLifetime / timing.AttachmentSweepInterval)
 	require.Equal(t, expected, *entry)
 	require.Zero(t, f.repairs.repairs[:1][0])
 	require.Zero(t, [...][len(f.output)]byte{f.received, f.plaintext, f.output})
@@ -275,7 +283,7 @@ func TestDiscardedFramesAreNotRepeated(t *testing.T) {
 
 func TestFloodingAttachmentIsRefusedAndThenIgnored(t *testing.T) {
 	f := newFixture(t)
-	flooder, neighbor := f.attach(), f.attach()
+	flooder, neighbor := f.attachAndProve(), f.attachAndProve()
 	for class := wire.ClassInCall; class < wire.ClassCount; class++ {
 		limit := admission.SenderLimits[class]
 		requireFlood := func(acceptedCount int) {

@@ -14,10 +14,14 @@ import (
 const maxRepairPackets = 16384
 
 // repair is the loss repair of one attachment. It exists only while a packet of either direction or an
-// acknowledgment is outstanding, and so never outlives the deadlines of the frames.
+// acknowledgment is outstanding, or until policyExpiry, and so never outlives the deadlines of the frames.
 type repair struct {
 	id     access.AttachmentID
 	sender access.Sender
+	// policy is the latest that the phone has stated while the repair exists, or zero.
+	policy access.RepairPolicy
+	// policyExpiry, unless it is zero, keeps the repair and its policy for the next frames of the same exchange.
+	policyExpiry clock.Time
 	// acknowledgmentTime applies while the session's acknowledgment is due.
 	acknowledgmentTime clock.Time
 	// gapExpiry is when the gaps of the session's replay window are closed, or zero.
@@ -39,6 +43,14 @@ func (t *repairTable) find(entry *attachment) *repair {
 		return nil
 	}
 	return &t.repairs[entry.repairNumber-1]
+}
+
+// getPolicy returns the zero policy if entry has no repair.
+func (t *repairTable) getPolicy(entry *attachment) access.RepairPolicy {
+	if r := t.find(entry); r != nil {
+		return r.policy
+	}
+	return access.RepairPolicy{}
 }
 
 // findOrAdd returns a pointer that is valid until the next call of findOrAdd or removeRepair.
@@ -74,7 +86,7 @@ func (p *Portal) removeRepair(entry *attachment) {
 // been removed.
 func (p *Portal) updateRepair(entry *attachment) (isRemoved bool) {
 	r := p.repairs.find(entry)
-	r.timer = min(r.sender.GetNextTimer(), cmp.Or(r.gapExpiry, clock.Never))
+	r.timer = min(r.sender.GetNextTimer(), cmp.Or(r.gapExpiry, clock.Never), cmp.Or(r.policyExpiry, clock.Never))
 	if entry.session.IsAcknowledgmentDue {
 		r.timer = min(r.timer, r.acknowledgmentTime)
 	}
@@ -119,9 +131,23 @@ func (p *Portal) DiscardFrames(shouldDiscard func(endpoint *access.Endpoint) boo
 	}
 }
 
-func (p *Portal) handleAcknowledgment(now clock.Time, entry *attachment, acknowledgment access.Acknowledgment) {
+// holdPolicy applies policy, unless it is zero, for at least timing.RepairPolicyLifetime. A longer time would show what the phone has
+// measured, which differs between an idle radio and one that a call has woken.
+func (p *Portal) holdPolicy(now clock.Time, entry *attachment, policy access.RepairPolicy) {
+	if policy != (access.RepairPolicy{}) {
+		r := p.repairs.findOrAdd(entry)
+		r.policy, r.policyExpiry = policy, now.Add(timing.RepairPolicyLifetime)
+		p.updateRepair(entry)
+	}
+}
+
+// handleAcknowledgment also holds the policy of the same packet if a frame is unacknowledged.
+func (p *Portal) handleAcknowledgment(now clock.Time, entry *attachment, acknowledgment access.Acknowledgment, policy access.RepairPolicy) {
 	if r := p.repairs.find(entry); r != nil {
-		r.sender.HandleAcknowledgment(now, &p.repairs.pool, entry.policy, acknowledgment)
+		if !r.sender.IsIdle() {
+			p.holdPolicy(now, entry, policy)
+		}
+		r.sender.HandleAcknowledgment(now, &p.repairs.pool, r.policy, acknowledgment)
 		p.transmitPackets(now, entry)
 	}
 }
@@ -150,7 +176,10 @@ func (p *Portal) transmitPackets(now clock.Time, entry *attachment) (isRemoved b
 		entry.session.CloseGaps()
 		r.gapExpiry = 0
 	}
-	r.sender.Transmit(now, &p.repairs.pool, entry.policy, &entry.session, func(outgoing *access.Outgoing) {
+	if now >= r.policyExpiry {
+		r.policyExpiry = 0
+	}
+	r.sender.Transmit(now, &p.repairs.pool, r.policy, &entry.session, func(outgoing *access.Outgoing) {
 		p.socket.SendPacket(entry.endpoint, outgoing.GetPacket())
 	})
 	if entry.session.IsAcknowledgmentDue && now >= r.acknowledgmentTime {

@@ -39,12 +39,16 @@ func (p *Portal) openRequest(now clock.Time, from access.Endpoint, entry *attach
 	if incoming.FollowsGap {
 		p.scheduleGapExpiry(now, entry)
 	}
-	p.handleAcknowledgment(now, entry, incoming.Acknowledgment)
+	isWellFormed := incoming.Message != nil && request.Parse(incoming.Message)
+	if !isWellFormed {
+		*request = access.Request{}
+	}
+	p.handleAcknowledgment(now, entry, incoming.Acknowledgment, request.Lease.Policy)
 	switch {
 	case incoming.Message == nil:
 		p.scheduleAcknowledgment(now, entry)
 		return hasMoved, false
-	case !request.Parse(incoming.Message):
+	case !isWellFormed:
 		p.Metrics.CountDrop("malformed_request")
 		return hasMoved, false
 	case request.Lease.Seconds != 0:
@@ -62,6 +66,9 @@ func (p *Portal) serveRequest(now clock.Time, from access.Endpoint, entry *attac
 		p.sendReply(now, entry, &access.Reply{Kind: access.MessageEmpty})
 	default:
 		p.scheduleAcknowledgment(now, entry)
+	}
+	if request.Kind == access.MessageFrame && (!request.Flags.Has(wire.FlagRetransmission) || request.Class == wire.ClassInvite) {
+		p.holdPolicy(now, entry, request.Lease.Policy)
 	}
 	// The quota would show for seconds which phones test their NAT, which they do soon after a wake. Like a probe,
 	// these requests cost no more than a reply of their own size.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/location/access"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
@@ -76,6 +77,8 @@ func (p *ownPortal) attachSession(ctx context.Context, portalKey [32]byte) (wire
 			cookie = reply.Cookie
 			time.Sleep(min(reply.RetryAfter, handshakeTimeout))
 		} else if session, handshakeResponse, isAuthentic := initiator.Finish(&reply); isAuthentic {
+			lease := access.Request{Kind: access.MessageLease, Lease: access.Lease{Seconds: uint8(timing.MaxLeaseDuration / time.Second)}}
+			_ = p.write(session.Seal(nil, lease.Append(nil))) // Without it the portal frees the entry after a few seconds.
 			p.sessions = append(p.sessions, session)
 			return handshakeResponse.Token, nil
 		}

@@ -173,7 +173,7 @@ func TestStoppedPortalClockDoesNotExtendACallersDeadline(t *testing.T) {
 		runCase(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
-			network.Run(4 * timing.FirstKeepaliveDelay)
+			network.Run(timing.ProofDelay + 2*timing.ProofInterval)
 			portals := network.GetGroup(topology.Portal, alice.Region)
 			for _, portal := range portals {
 				portal.StopClock()
@@ -192,6 +192,7 @@ func TestStoppedPortalClockDoesNotExtendACallersDeadline(t *testing.T) {
 			require.True(t, held.HasMatched())
 			held.Remove()
 			cancels := network.Drop(isInvite, simnet.From(alice)) // One that overtook the invite would prevent the claim.
+			network.Drop(hasSizeOfDetach, simnet.From(alice))     // So would a detach.
 			network.Run(stopDuration)
 
 			held.Release()
@@ -211,7 +212,7 @@ func TestCallRingsAfterAllRelaysOfTheCallerRestart(t *testing.T) {
 		runCase(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
-			network.Run(4 * timing.FirstKeepaliveDelay)
+			network.Run(timing.ProofDelay + 2*timing.ProofInterval)
 			for _, relay := range network.GetGroup(topology.Relay, alice.Region) {
 				relay.Restart()
 			}

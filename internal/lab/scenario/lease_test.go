@@ -151,7 +151,8 @@ func TestSlowHandshakeDoesNotMarkTheRepairPolicy(t *testing.T) {
 	}
 }
 
-func TestCallsFromTheLoginOnDoNotMarkTheRepairPolicy(t *testing.T) {
+// A radio that has been idle delays a keepalive, and a call's frames do not, so any measurement would mark a callee.
+func TestPortalRetainsNoRepairPolicy(t *testing.T) {
 	t.Parallel()
 	const phoneCount = 16
 	network := simnet.Start(t, simnet.Config{})
@@ -165,7 +166,12 @@ func TestCallsFromTheLoginOnDoNotMarkTheRepairPolicy(t *testing.T) {
 		}
 		network.Run(time.Second / 4)
 	}
-	_, controlPolicies := readLeases(t, controls)
-	_, calleePolicies := readLeases(t, callees)
-	require.Equal(t, controlPolicies, calleePolicies)
+	_, policies := readLeases(t, callers)
+	require.Less(t, policies[access.RepairPolicy{}], 2*phoneCount, "a portal has the policy during a call")
+	network.Run(10 * time.Second)
+	for range 60 {
+		_, policies = readLeases(t, slices.Concat(callers, controls, callees))
+		require.Equal(t, map[access.RepairPolicy]int{{}: 6 * phoneCount}, policies)
+		network.Run(time.Second)
+	}
 }

@@ -450,7 +450,7 @@ func TestStopOfAllRoutersDoesNotExtendACallersDeadline(t *testing.T) {
 	t.Parallel()
 	knownissue.ExpectFailure(t, "the expired invite rang", func(t *testing.T) {
 		network, alice, bob := startSeededPair(t, 0)
-		network.Run(4 * timing.FirstKeepaliveDelay)
+		network.Run(timing.ProofDelay + 2*timing.ProofInterval)
 		resume := stopClocks(network.Routers...)
 		network.Run(20 * time.Second)
 		held := network.Hold(isInvite, isUplink)

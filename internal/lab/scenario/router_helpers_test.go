@@ -107,7 +107,7 @@ func startUncheckedPair(t *testing.T) (network *simnet.Network, alice, bob *simn
 // requireNoRingOfDelayedInvite stops the clocks of routers, and then delays an invite on the access link beyond their quarantine.
 func requireNoRingOfDelayedInvite(t *testing.T, network *simnet.Network, caller, callee *simnet.Phone, routers []*simnet.Router) {
 	t.Helper()
-	network.Run(4 * timing.FirstKeepaliveDelay)
+	network.Run(timing.ProofDelay + 2*timing.ProofInterval)
 	resume := stopClocks(routers...)
 	network.Run(20 * time.Second)
 	held := network.Hold(isInvite, simnet.AtHop(simnet.PhoneToPortal))

@@ -32,16 +32,19 @@ const (
 	// MaxKeepaliveInterval bounds the time in which a phone notices a dead portal.
 	MaxKeepaliveInterval = 64 * time.Second
 	// AttachmentSweepInterval is the resolution at which a portal ends the leases of attachments.
-	AttachmentSweepInterval = 5 * time.Second
+	AttachmentSweepInterval = time.Second
 	// LeaseGracePeriod is the least by which a lease outlasts the phone's next keepalive.
 	LeaseGracePeriod = 35 * time.Second
-	// InitialLeaseDuration is how long a portal keeps an attachment after its handshake.
-	InitialLeaseDuration = MaxKeepaliveInterval + LeaseGracePeriod
+	// InitialLeaseDuration is how long a portal keeps an attachment after its handshake, unless the phone proves it by sending a lease.
+	InitialLeaseDuration = 8 * time.Second
+	// ProofDelay is how much of that lease has passed when the keepalive that proves the attachment arrives. A short wake ends before it.
+	ProofDelay = 4 * time.Second
+	// ProofInterval separates the further leases until the reply, so that a link with a long timeout can lose several.
+	ProofInterval = time.Second
+	// AwaitedDeliveryInterval is the least time, and half the longest, for which a portal expects the handshake that a registration has named.
+	AwaitedDeliveryInterval = 5 * time.Second
 	// MaxLeaseDuration is LeaseGracePeriod plus the sum of KeepaliveIntervals.
 	MaxLeaseDuration = 164 * time.Second
-	// FirstKeepaliveDelay, plus up to as much again, separates a handshake from the keepalive that gives the
-	// attachment its first lease, if no other packet has carried that.
-	FirstKeepaliveDelay = 1500 * time.Millisecond
 	// CookieLifetime is the period of a portal's handshake cookies.
 	CookieLifetime = 30 * time.Second
 )
@@ -50,10 +53,15 @@ const (
 const (
 	// RepairTick is the unit of a repair timeout, and the resolution of a portal's repair timers.
 	RepairTick = 20 * time.Millisecond
+	// RepairPolicyLifetime is how long a portal holds the repair policy in a frame or its acknowledgment, for the frames that follow.
+	RepairPolicyLifetime = 3 * time.Second
 	// AccessAckDelay is how long an acknowledgment waits for a packet to travel with.
 	AccessAckDelay = 50 * time.Millisecond
 	// MinRepairTimeout covers both of them and a portal's batching.
 	MinRepairTimeout = 160 * time.Millisecond
+	// DefaultRepairTimeout applies while a portal has no policy. A mobile link acknowledges within it, and on a satellite link the
+	// first three transmissions still ring in time.
+	DefaultRepairTimeout = 200 * time.Millisecond
 	// MaxUnduplicatedTimeout is the longest repair timeout of which a call can afford two and still ring
 	// in time. On a longer link, packets are duplicated in advance.
 	MaxUnduplicatedTimeout = 400 * time.Millisecond
@@ -89,7 +97,7 @@ var MappingRefreshIntervals = [...]time.Duration{8400 * time.Millisecond, 16 * t
 var KeepaliveIntervals = MappingRefreshIntervals[2:]
 
 // RoundTripClasses lists the values to which a phone rounds up the access round trip in the repair policy that
-// its portals retain. Two of them are the longest with a timeout within MaxUnduplicatedTimeout and MaxUsefulTimeout.
+// it states to its portals. Two of them are the longest with a timeout within MaxUnduplicatedTimeout and MaxUsefulTimeout.
 var RoundTripClasses = [...]time.Duration{
 	70 * time.Millisecond, 130 * time.Millisecond, 200 * time.Millisecond, 260 * time.Millisecond, 360 * time.Millisecond, 460 * time.Millisecond,
 	700 * time.Millisecond, time.Second, 1500 * time.Millisecond, 2200 * time.Millisecond, 3200 * time.Millisecond, 4 * time.Second,

@@ -24,7 +24,7 @@ type Hello struct {
 	IsStandby bool
 	// IsSuccessor requests the delivery ID of an attachment that the phone has lost.
 	IsSuccessor bool
-	// Lease is the first of the attachment.
+	// Lease has only a Policy. An initiation proves nothing, so the portal ignores Seconds.
 	Lease Lease
 }
 

@@ -45,13 +45,15 @@ const (
 	MessagePair
 )
 
-// Lease is all that a phone asks its portal to retain. The phone draws it from a distribution that depends neither
-// on the age of the attachment nor on its calls.
+// Lease is what a phone tells its portal about an attachment.
 type Lease struct {
-	// Seconds is how long the portal keeps the attachment, up to timing.MaxLeaseDuration. Zero leaves the previous
-	// Lease in force, and is the value of every packet that a call causes in a settled attachment.
+	// Seconds is how long the portal keeps the attachment, up to timing.MaxLeaseDuration. The phone draws it from a distribution that
+	// depends neither on the age of the attachment nor on its calls. Zero leaves the previous value in force, and is that of every
+	// packet that a call causes in a settled attachment.
 	Seconds uint8
-	Policy  RepairPolicy
+	// Policy is set in a frame, in its acknowledgment and in the Hello of a wake. The portal holds it for
+	// timing.RepairPolicyLifetime, and while it repeats a frame.
+	Policy RepairPolicy
 }
 
 func (l *Lease) transcode(c *codec.Codec) {

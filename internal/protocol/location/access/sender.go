@@ -50,10 +50,10 @@ func (p *RepairPolicy) transcode(c *codec.Codec) {
 	c.Require(p.CopyCount <= MaxCopyCount)
 }
 
-// GetTimeout returns the retransmission timeout. A portal has the zero policy until the phone's first lease.
+// GetTimeout returns the retransmission timeout. A portal has the zero policy unless the phone has just stated one.
 func (p RepairPolicy) GetTimeout() time.Duration {
 	if p == (RepairPolicy{}) {
-		return timing.MaxUnduplicatedTimeout
+		return timing.DefaultRepairTimeout
 	}
 	return max(time.Duration(p.TimeoutTicks)*timing.RepairTick, timing.MinRepairTimeout)
 }
@@ -246,6 +246,9 @@ func (s *Sender) HandleAcknowledgment(now clock.Time, pool *Pool, policy RepairP
 // Transmit calls send for each packet that is due. It reports that the peer has just left stallTimeoutCount
 // timeouts unanswered, or one after Hedge.
 func (s *Sender) Transmit(now clock.Time, pool *Pool, policy RepairPolicy, session *Session, send func(*Outgoing)) (hasStalled bool) {
+	if s.timer != 0 && s.timeoutCount == 0 && s.isLinkUnknown(policy) {
+		s.timer = max(s.timer, s.progressTime.Add(s.getTimeout(policy))) // The queue has grown since the timer was set.
+	}
 	isTimerDue := s.timer != 0 && now >= s.timer
 	s.removeIf(pool, func(o *Outgoing) bool {
 		return now >= o.deadline || isTimerDue && o.transmissionCount == maxTransmissionCount
@@ -288,10 +291,16 @@ func (o *Outgoing) transmit(now clock.Time, send func(*Outgoing)) {
 // isSlow reports whether the packet's own transmission may outlast the timeout.
 func (o *Outgoing) isSlow(policy RepairPolicy) bool { return policy.IsThin && o.size > MaxPacketSize/2 }
 
-// getTimeout adds the time that the queue takes at 10 kbit/s to the timeout of a thin link's policy.
+// isLinkUnknown reports whether several packets wait under the zero policy. Their copies could fill a thin link, and
+// the acknowledgment of any of them states the policy.
+func (s *Sender) isLinkUnknown(policy RepairPolicy) bool {
+	return policy == RepairPolicy{} && s.length > 1
+}
+
+// getTimeout adds the time that the queue takes at 10 kbit/s to the timeout of a link that is or may be thin.
 func (s *Sender) getTimeout(policy RepairPolicy) time.Duration {
 	timeout := policy.GetTimeout()
-	for o := s.head; o != nil && policy.IsThin; o = o.next {
+	for o := s.head; o != nil && (policy.IsThin || s.isLinkUnknown(policy)); o = o.next {
 		timeout += 2 * timing.ThinPacketTime * time.Duration(o.size) / MaxPacketSize
 	}
 	return timeout

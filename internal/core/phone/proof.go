@@ -1,0 +1,103 @@
+package phone
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/location/access"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// A portal erases an attachment timing.InitialLeaseDuration after its handshake, unless the phone *proves* it by sending a lease. A handshake
+// that the phone has abandoned therefore leaves nothing, whatever has become of its packets. See journal/attachment-proofs.md.
+
+// maxProofCopyCount leases cover the time from timing.ProofDelay to the end of the initial lease.
+const maxProofCopyCount = uint8((timing.InitialLeaseDuration - timing.ProofDelay) / timing.ProofInterval)
+
+// proofState is what the phone knows about the lease that a portal has for an established attachment.
+type proofState uint8
+
+const (
+	// proofConfirmed means that the portal has a lease which outlasts the next keepalive.
+	proofConfirmed proofState = iota
+	// proofUnsent and proofSent precede portalConnections.proofTimer. Each packet that has room for a lease carries one, so the
+	// acknowledgment of a frame and the reply to a keepalive both confirm it.
+	proofUnsent
+	proofSent
+	// proofWithdrawn lasts from withdrawProofs to portalConnections.proofTimer.
+	proofWithdrawn
+	// proofRequested lasts from portalConnections.proofTimer to the end of the keepalive exchange that it has started.
+	proofRequested
+)
+
+// scheduleProof must follow the handshake response at index, which has taken at most roundTrip.
+func (v *portalConnections) scheduleProof(now clock.Time, index int, roundTrip time.Duration) {
+	v.attachments[index].proofState = proofUnsent
+	v.proofTimer = min(v.getProofTimer(), now.Add(max(timing.ProofDelay-roundTrip, 0)))
+}
+
+func (v *portalConnections) getProofTimer() clock.Time { return cmp.Or(v.proofTimer, clock.Never) }
+
+// confirmProof does nothing unless the proof of a is in expectedState.
+func (a *attachment) confirmProof(expectedState proofState) {
+	if a.proofState == expectedState {
+		a.proofState = proofConfirmed
+	}
+}
+
+// advanceProofs starts a keepalive exchange with a lease for each unconfirmed attachment. Its timeouts can exceed the rest of the portal's
+// lease, so further leases accompany it. On a link that may be thin, the exchanges also measure a full packet.
+func (v *portalConnections) advanceProofs(now clock.Time) {
+	if now < v.getProofTimer() {
+		return
+	}
+	v.proofTimer = 0
+	if v.estimate.recent.lacksFullSizeSample() && !v.attachments[0].isFullSizeDue && !v.attachments[1].isFullSizeDue {
+		v.expediteKeepalives(now)
+		v.advanceKeepalives(now)
+	}
+	for index := range v.attachments {
+		switch a := &v.attachments[index]; {
+		case a.proofState == proofConfirmed || a.proofState == proofRequested && a.proofCopyCount == maxProofCopyCount:
+			continue
+		case a.proofState == proofRequested:
+			a.proofCopyCount++
+			v.sendEmpty(now, index, access.RepairPolicy{})
+		case a.proofState == proofWithdrawn && v.phone.registration.hasRecentSuspension(now):
+			v.sendEmpty(now, index, access.RepairPolicy{})
+		case a.proofState == proofSent && a.isRefreshDue:
+			a.proofState = proofRequested
+		default:
+			a.proofState, a.proofCopyCount, a.isRefreshDue, a.isFullSizeDue = proofRequested, 0, true, false
+			v.startExchange(now, index)
+		}
+		v.proofTimer = now.Add(timing.ProofInterval)
+	}
+}
+
+// hasRecentSuspension reports whether the phone awaits the reply to a suspension that it has first sent within timing.ProofDelay.
+func (g *registration) hasRecentSuspension(now clock.Time) bool {
+	return g.state == StateSuspending && g.pushState.transmissionCount > 0 && now.Sub(g.pushState.startTime) < timing.ProofDelay
+}
+
+// withdrawProofs precedes the first transmission of a suspension, through the attachment at viaIndex. It shortens both leases to
+// timing.InitialLeaseDuration, so that a lost detach leaves no attachment. A phone that stays awake proves them again.
+func (v *portalConnections) withdrawProofs(now clock.Time, viaIndex int) {
+	if v.attachments[0].proofState == proofConfirmed && v.attachments[1].proofState == proofConfirmed {
+		v.proofTimer = 0
+	}
+	// The shorter lease may be lost, so the timer of an earlier short one stays, and repeats it.
+	v.proofTimer = min(v.getProofTimer(), now.Add(timing.ProofDelay))
+	for index := range v.attachments {
+		a := &v.attachments[index]
+		if !a.isEstablished {
+			continue
+		}
+		hasLease := a.proofState != proofUnsent
+		a.proofState = proofWithdrawn
+		if hasLease && index != viaIndex {
+			v.sendEmpty(now, index, access.RepairPolicy{})
+		}
+	}
+}
