@@ -166,7 +166,7 @@ func (p *Phone) listWatchedAddresses() []netip.AddrPort {
 
 // closeSockets closes them in the background, because their handlers wait for the mutex.
 func (p *Phone) closeSockets() {
-	p.renewal.stopRequest()
+	p.renewal.repeatRequest()
 	if p.sockets != nil {
 		p.flushPackets()
 		p.goroutines.Go(p.sockets.Close)

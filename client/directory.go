@@ -207,6 +207,6 @@ func (p *Phone) adoptDirectory(now clock.Time, cache *topology.DirectoryCache) {
 	}
 	p.host.SetDirectory(p.getPermittedDirectory())
 	if p.store.directory.Version != previous.Version {
-		p.renewal.stopRequest() // It starts again with the new keys.
+		p.renewal.repeatRequest()
 	}
 }

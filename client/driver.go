@@ -44,7 +44,9 @@ func (d driver) SaveState(saved lifecycle.SavedState) {
 
 func (d driver) FlushState() error { return d.phone.store.flushState() }
 
-func (d driver) IsRenewing() bool { return d.phone.renewal.cancel != nil }
+func (d driver) IsRenewing() bool {
+	return d.phone.isRenewalPending(clock.Now()) || d.phone.isListedCheckPending()
+}
 
 func (d driver) IsReportPending() bool { return d.phone.isReportPending() }
 

@@ -113,5 +113,9 @@ func requestCertificate(
 }
 
 func (p *Phone) handleCertified(now clock.Time, certificate identity.Certificate) {
+	if !p.renewal.isEnrolling {
+		p.installRenewal(certificate)
+		return
+	}
 	p.lifecycle.GoOffline(now, cmp.Or(p.store.writer.writeCertificate(&certificate), errCertified))
 }

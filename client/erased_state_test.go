@@ -50,8 +50,7 @@ func TestPhoneThatClosesDuringARenewalStartsAgain(t *testing.T) {
 
 	phone := localphonetest.StartPhone(t, profile, link.getOptions())
 	require.NoError(t, phone.Resume(localphonetest.NewContext(t)))
-	// The renewal opens its fourth socket once it has an attachment, by which it sends its request.
-	require.Eventually(t, func() bool { return link.socketCount.Load() >= 4 }, localphonetest.Timeout, time.Millisecond)
+	require.Eventually(t, phone.IsRenewing, localphonetest.Timeout, time.Millisecond)
 	require.NoError(t, phone.Close())
 	require.NoError(t, localphonetest.StartPhone(t, profile, client.Options{}).Resume(localphonetest.NewContext(t)))
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/vanterra/mist/internal/config/membership"
 	"github.com/vanterra/mist/internal/config/pki"
-	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 )
 
@@ -46,7 +45,9 @@ func TestRenewalKeepsACertificateThatWasInstalledMeanwhile(t *testing.T) {
 	defer p.Close()
 	renewed, installed := issueCertificate(24*time.Hour), issueCertificate(2400*time.Hour)
 	require.NoError(t, profile.storage.Write(membershipFileName, membership.EncodeCertificate(&installed)))
-	require.NoError(t, p.runStep(func(now clock.Time) error { return p.installRenewal(now, &previous, &renewed) }))
+	adopted, err := p.storeRenewal(&previous, &renewed)
+	require.NoError(t, err)
+	require.Equal(t, installed, adopted)
 	stored, err := profile.readCertificate()
 	require.NoError(t, err)
 	require.Equal(t, installed, stored)

@@ -16,6 +16,8 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
+var errNoRenewal = errors.New("the issuer has not answered, or the network has refused the request")
+
 // renewal is the part of a Phone that keeps its membership current.
 type renewal struct {
 	// isEnrolling marks a phone that only requests a certificate, and home is that of the request.
@@ -23,18 +25,33 @@ type renewal struct {
 	home        topology.Home
 	// checkTime is zero before the first check, so that a phone which runs only briefly renews too.
 	checkTime clock.Time
-	// cancel ends the request in progress. It is nil if there is none.
+	// previous is the certificate whose successor the core has requested, or nil.
+	previous *identity.Certificate
+	// cancel is set while a goroutine obtains or stores the successor.
 	cancel context.CancelFunc
 	// expiryWarning is Status.MembershipExpiry.
 	expiryWarning time.Time
 }
 
-// stopRequest must accompany each change of sockets: a request that continued from a new address would
-// link that address to the old one.
-func (r *renewal) stopRequest() {
+// repeatRequest makes the next check due if a request is in progress. It must accompany each change of keys, and of sockets:
+// a request that continued from a new address would link that address to the old one.
+func (r *renewal) repeatRequest() {
+	if r.previous != nil {
+		r.previous, r.checkTime = nil, 0
+	}
 	if r.cancel != nil {
 		r.cancel()
 	}
+}
+
+// isRenewalPending includes a check that is due, so that its result does not depend on the order within a step.
+func (p *Phone) isRenewalPending(now clock.Time) bool {
+	return p.core.IsRenewing() || p.renewal.cancel != nil || p.getState() == lifecycle.StateOnline && p.isRenewalCheckDue(now)
+}
+
+// isRenewalCheckDue waits for a download, because the new directory may have other keys.
+func (p *Phone) isRenewalCheckDue(now clock.Time) bool {
+	return p.renewal.previous == nil && p.renewal.cancel == nil && now >= p.renewal.checkTime && !p.core.IsDownloading()
 }
 
 func (p *Phone) getMembershipSchedule() timing.MembershipSchedule {
@@ -53,34 +70,49 @@ func (p *Phone) advanceRenewal(now clock.Time) {
 			p.lifecycle.GoOffline(now, ErrNoIssuer)
 		}
 	}
-	// The issuer is in the core. A request during a cut would only delay each suspension.
-	isCutOff := p.core.IsCallable() && !p.core.IsHomeReachable(topology.GlobalHome)
-	if isCutOff {
-		r.stopRequest()
+	if r.previous != nil && !p.core.IsRenewing() {
+		r.previous = nil
+		p.handleRenewalFailure(now, errNoRenewal)
 	}
 	if p.getState() == lifecycle.StateOnline {
-		p.checkMembership(now, isCutOff)
+		// The issuer is in the core. A request during a cut would only delay each suspension.
+		p.checkMembership(now, p.core.IsCutOffFrom(topology.GlobalHome))
 	}
 }
 
 // checkMembership starts a renewal if one is due, unless isCutOff is set. It does nothing between two checks.
 func (p *Phone) checkMembership(now clock.Time, isCutOff bool) {
-	r := &p.renewal
-	if r.cancel != nil || now < r.checkTime {
+	if !p.isRenewalCheckDue(now) {
 		return
 	}
-	// A random interval keeps the phones that learn of a new key together from renewing together.
-	schedule := p.getMembershipSchedule()
-	r.checkTime = now.Add(schedule.CheckInterval/2 + rand.N(schedule.CheckInterval))
+	p.renewal.scheduleCheck(now, p.getMembershipSchedule().CheckInterval)
 	certificate, err := p.store.profile.readCertificate()
 	if err != nil {
 		p.options.Logger.Warn("cannot check the membership certificate", "error", err)
 		return
 	}
 	p.adoptCertificate(now, &certificate)
-	if !isCutOff && isRenewalDue(&certificate, p.store.directory, p.estimateWallTime()) {
-		p.startRenewal(certificate)
+	switch {
+	case isCutOff || !isRenewalDue(&certificate, p.store.directory, p.estimateWallTime()):
+	case p.getState() == lifecycle.StateOffline:
+		p.startOfflineRenewal(certificate)
+	default:
+		if err := p.core.StartRenewal(now); err != nil {
+			p.handleRenewalFailure(now, err)
+			return
+		}
+		p.renewal.previous = &certificate
 	}
+}
+
+func (p *Phone) handleRenewalFailure(now clock.Time, err error) {
+	p.options.Logger.Warn("cannot renew the membership; the phone will try again", "error", err)
+	p.renewal.scheduleCheck(now, min(p.getMembershipSchedule().CheckInterval, timing.RenewalRetryInterval))
+}
+
+// scheduleCheck draws the delay around meanInterval, so that the phones that learn of a new key together do not renew together.
+func (r *renewal) scheduleCheck(now clock.Time, meanInterval time.Duration) {
+	r.checkTime = now.Add(meanInterval/2 + rand.N(meanInterval))
 }
 
 // estimateWallTime returns the later of the phone's time and that of the latest registration at its lighthouse, whose clock
@@ -122,41 +154,53 @@ func isRenewalDue(certificate *identity.Certificate, directory *topology.Directo
 	return remaining < period || !certificate.Verify(directory.Authorities[len(directory.Authorities)-1:])
 }
 
-// startRenewal uses a second phone with attachments of its own, so that an issuer which is down delays no roam.
-func (p *Phone) startRenewal(certificate identity.Certificate) {
+// startOfflineRenewal uses a second phone with attachments of its own. No push can cause that, because the phone has no registration.
+func (p *Phone) startOfflineRenewal(certificate identity.Certificate) {
 	options, profile, directory, block := p.options, p.store.profile, p.store.knownDirectory, savedBlock{Set: p.route.Set}
 	options.Region = cmp.Or(p.regionName, options.Region)
+	p.completeRenewal(certificate, func(ctx context.Context) (identity.Certificate, error) {
+		result, err := requestCertificate(ctx, profile, directory, block, certificate, options, &phone.Enrollment{Home: certificate.GetHome()})
+		return result.certificate, err
+	})
+}
+
+// installRenewal takes the result of the core's request, unless the next check will repeat that.
+func (p *Phone) installRenewal(renewed identity.Certificate) {
+	if previous := p.renewal.previous; previous != nil {
+		p.renewal.previous = nil
+		p.completeRenewal(*previous, func(context.Context) (identity.Certificate, error) { return renewed, nil })
+	}
+}
+
+// completeRenewal stores the result of obtainSuccessor outside a step, because a write can stall, and then adopts the profile's certificate.
+func (p *Phone) completeRenewal(previous identity.Certificate, obtainSuccessor func(context.Context) (identity.Certificate, error)) {
 	ctx, cancel := context.WithTimeout(context.Background(), timing.EnrollmentTimeout)
 	p.renewal.cancel = cancel
 	p.goroutines.Go(func() {
 		defer cancel()
-		result, err := requestCertificate(ctx, profile, directory, block, certificate, options, &phone.Enrollment{Home: certificate.GetHome()})
+		certificate, err := obtainSuccessor(ctx)
+		if err == nil {
+			certificate, err = p.storeRenewal(&previous, &certificate)
+		}
 		_ = p.runStep(func(now clock.Time) error {
 			p.renewal.cancel = nil
-			if err == nil {
-				err = p.installRenewal(now, &certificate, &result.certificate)
-			}
 			switch {
 			case err == nil:
+				p.adoptCertificate(now, &certificate)
 			case errors.Is(err, context.Canceled):
 				p.renewal.checkTime = 0
 			default:
-				p.options.Logger.Warn("cannot renew the membership; the phone will try again", "error", err)
+				p.handleRenewalFailure(now, err)
 			}
 			return nil
 		})
 	})
 }
 
-// installRenewal replaces previous with renewed, unless the user has installed another certificate meanwhile.
-func (p *Phone) installRenewal(now clock.Time, previous, renewed *identity.Certificate) error {
+// storeRenewal replaces previous with renewed, unless the user has installed another certificate meanwhile. It returns the one in the profile.
+func (p *Phone) storeRenewal(previous, renewed *identity.Certificate) (identity.Certificate, error) {
 	if installed, err := p.store.profile.readCertificate(); err == nil && installed != *previous {
-		p.renewal.checkTime = 0
-		return nil
+		return installed, nil
 	}
-	if err := p.store.writer.writeCertificate(renewed); err != nil {
-		return err
-	}
-	p.adoptCertificate(now, renewed)
-	return nil
+	return *renewed, p.store.writer.writeCertificate(renewed)
 }

@@ -1,10 +1,13 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
+	"log/slog"
 	"net"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,13 +58,15 @@ func TestPhoneWithASlowClockRenewsByTheTimeOfItsLighthouse(t *testing.T) {
 			certificate, err := identity.IssueCertificate(authority, profile.privateKey.GetID(), "", time.Now().Add(1000*day))
 			require.NoError(t, err)
 			require.NoError(t, profile.storage.Write(membershipFileName, membership.EncodeCertificate(&certificate)))
+			var log bytes.Buffer
 			p, err := Start(profile, Options{
+				Logger:       slog.New(slog.NewTextHandler(&log, nil)),
 				ListenPacket: func() (net.PacketConn, error) { return nil, os.ErrPermission },
 				DialContext:  func(context.Context, string, string) (net.Conn, error) { return nil, os.ErrPermission },
 			})
 			require.NoError(t, err)
 			issuer := turnrest.NewIssuer(&topology.View{TURNSecret: topology.TURNSecret{Text: turnSecret}, HandleEpoch: time.Hour})
-			var isRenewing, hasWarning bool
+			var hasWarning bool
 			require.NoError(t, p.runStep(func(now clock.Time) error {
 				directory := p.store.directory
 				directory.Authorities, directory.HandleEpoch = []ed25519.PublicKey{ed25519.PublicKey(authority[32:])}, time.Hour
@@ -70,11 +75,19 @@ func TestPhoneWithASlowClockRenewsByTheTimeOfItsLighthouse(t *testing.T) {
 				require.NoError(t, p.lifecycle.UseRegion(now, directory.Regions[0].ID))
 				p.handleEvent(now, &phone.Event{Kind: phone.EventRegistered, Version: 1, TURN: issuer.IssueCredential(time.Now().Add(clockLag))})
 				p.advanceRenewal(now)
-				isRenewing, hasWarning = p.renewal.cancel != nil, !p.deriveStatus().MembershipExpiry.IsZero()
+				hasWarning = !p.deriveStatus().MembershipExpiry.IsZero()
 				return nil
 			}))
 			require.NoError(t, p.Close())
-			require.Equal(t, []bool{expected, expected}, []bool{isRenewing, hasWarning}, "TURN secret %q, clock lag %s", turnSecret, clockLag)
+			hasTried := strings.Contains(log.String(), "cannot renew the membership") // The core has no attachment.
+			require.Equal(t, []bool{expected, expected}, []bool{hasTried, hasWarning}, "TURN secret %q, clock lag %s", turnSecret, clockLag)
 		}
 	}
+}
+
+// IsRenewing reports whether the phone awaits the issuer's reply.
+func (p *Phone) IsRenewing() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.core.IsRenewing()
 }

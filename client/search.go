@@ -160,6 +160,9 @@ func (p *Phone) useRoute(now clock.Time, reply transport.Reply) {
 	}
 	var err error
 	previous, route := p.route, reply.Route
+	if route != previous && !p.lifecycle.NeedsRegion() {
+		p.core.LeavePortals() // New sockets have already closed the attachments of another address.
+	}
 	p.route, p.routeTime, p.roundTrip, p.searchDelay = route, now, reply.RoundTrip, 0
 	p.isRouteProvisional, p.answeringPortal = p.isProvisional(route), reply.Portal
 	if route.Kind == transport.WebSocket {

@@ -66,7 +66,7 @@ func (p *Phone) SetPushSubscription(ctx context.Context, subscription PushSubscr
 // closed its sockets and saved its state in the profile, and the process may exit. After the next push
 // message and [Phone.Resume], the attempt that caused it rings.
 //
-// It first completes a download of the directory, and gives a renewal of the membership up to 20 s or half of
+// It first completes a download of the directory, and gives a renewal of the membership and a due check of the listed portals up to 20 s or half of
 // the time that ctx has left. It also waits until a hang-up or rejection has reached the peer's lighthouse, and an operator's state its hotline, for up to 60 s or half of the rest.
 // It fetches the waiting reports, and sends the acknowledgments that the application has made by its end.
 // It does not complete while ScreenCall returns VerdictDefer for a caller who waits.

@@ -204,18 +204,26 @@ func (p *Phone) advanceBlockCheck(now clock.Time) {
 	}
 }
 
-// advanceListedCheck probes the listed portals in the background, and moves to them between calls. Its schedule is in the profile, so a
-// phone that is awake only briefly returns too.
+func (p *Phone) mayLeaveUnlistedPortals() bool {
+	return p.route.Set != 0 && !p.options.UnlistedOnly && p.getState() == lifecycle.StateOnline
+}
+
+// isListedCheckPending reports whether a check of the listed portals is due, runs, or has found a route that the phone has yet to take.
+func (p *Phone) isListedCheckPending() bool {
+	return p.mayLeaveUnlistedPortals() && (p.isSearchOptional || p.unlisted.listedReply != nil || p.store.state.Block.isCheckDue(time.Now()))
+}
+
+// advanceListedCheck probes the listed portals in the background, and moves to them between calls. Its schedule is in the profile and a
+// suspension waits for it, so a phone that is awake only briefly returns too.
 func (p *Phone) advanceListedCheck(now clock.Time) {
 	u, block := &p.unlisted, &p.store.state.Block
 	if p.route.Set == 0 || p.sockets != u.replySockets {
 		u.listedReply, u.replySockets = nil, nil
 	}
 	switch {
-	case p.route.Set == 0 || p.options.UnlistedOnly || p.cancelSearch != nil || p.getState() != lifecycle.StateOnline:
+	case !p.mayLeaveUnlistedPortals() || p.cancelSearch != nil:
 	case u.listedReply != nil && p.core.IsIdle():
 		p.finishSearch(now, *u.listedReply, nil)
-		p.handleEvents(now)
 	case block.isCheckDue(time.Now()):
 		block.scheduleCheck(time.Now())
 		p.store.saveState()

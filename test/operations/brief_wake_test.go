@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -56,15 +55,11 @@ func startSleepingPhone(t *testing.T) *sleepingPhone {
 	return p
 }
 
-// wakeBriefly resumes and suspends in a new process. The first two sockets have delay, and those of a renewal have renewalDelay.
-func (p *sleepingPhone) wakeBriefly(suspendTimeout, delay, renewalDelay time.Duration) {
-	var socketCount atomic.Int32
+// wakeBriefly resumes and suspends in a new process, whose sockets have delay.
+func (p *sleepingPhone) wakeBriefly(suspendTimeout, delay time.Duration) {
 	phone := localphonetest.StartPhone(p.t, p.profile, client.Options{
 		ListenPacket: func() (net.PacketConn, error) {
 			socket, err := net.ListenUDP("udp", nil)
-			if socketCount.Add(1) > 2 {
-				return slowSocket{socket, renewalDelay}, err
-			}
 			return slowSocket{socket, delay}, err
 		},
 		DialContext: func(context.Context, string, string) (net.Conn, error) { return nil, os.ErrPermission },
@@ -76,23 +71,33 @@ func (p *sleepingPhone) wakeBriefly(suspendTimeout, delay, renewalDelay time.Dur
 	require.NoError(p.t, phone.Close())
 }
 
+// installExpiringMembership returns the expiry of a certificate whose renewal is due.
+func (p *sleepingPhone) installExpiringMembership() time.Time {
+	signer, err := p.ReadAuthority()
+	require.NoError(p.t, err)
+	id, err := identity.ParseID(p.profile.GetAddress().String())
+	require.NoError(p.t, err)
+	expiring, err := signer.IssueMembership(id, "Bob", time.Now().Add(48*time.Hour))
+	require.NoError(p.t, err)
+	require.NoError(p.t, p.profile.InstallMembership(membership.EncodeCertificate(&expiring)))
+	return expiring.GetExpiry()
+}
+
+func (p *sleepingPhone) requireRenewal(previousExpiry time.Time) {
+	renewed, err := p.profile.ReadMembership()
+	require.NoError(p.t, err)
+	require.True(p.t, renewed.Expiry.After(previousExpiry), "the membership was not renewed")
+}
+
 func TestBriefWakeRenewsTheMembership(t *testing.T) {
 	t.Parallel()
 	p := startSleepingPhone(t)
-	signer, err := p.ReadAuthority()
-	require.NoError(t, err)
-	id, err := identity.ParseID(p.profile.GetAddress().String())
-	require.NoError(t, err)
-	expiring, err := signer.IssueMembership(id, "Bob", time.Now().Add(48*time.Hour))
-	require.NoError(t, err)
-	require.NoError(t, p.profile.InstallMembership(membership.EncodeCertificate(&expiring)))
+	expiry := p.installExpiringMembership()
 
-	p.wakeBriefly(20*time.Second, 0, 0) // An issuer that is down must not prevent the suspension.
+	p.wakeBriefly(20*time.Second, 0) // An issuer that is down must not prevent the suspension.
 	p.startIssuer()
-	p.wakeBriefly(localphonetest.Timeout, 0, time.Second)
-	renewed, err := p.profile.ReadMembership()
-	require.NoError(t, err)
-	require.True(t, renewed.Expiry.After(expiring.GetExpiry()), "the membership was not renewed")
+	p.wakeBriefly(localphonetest.Timeout, time.Second)
+	p.requireRenewal(expiry)
 }
 
 func TestBriefWakeFetchesTheNewPushKey(t *testing.T) {
@@ -105,7 +110,7 @@ func TestBriefWakeFetchesTheNewPushKey(t *testing.T) {
 		}
 	}
 	p.distributeTopology()
-	p.wakeBriefly(localphonetest.Timeout, 600*time.Millisecond, 0)
+	p.wakeBriefly(localphonetest.Timeout, 600*time.Millisecond)
 	_, expected, err := p.ReadDirectory()
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expected, readFile(t, p.profile.GetDirectory(), client.DirectoryRecord)), "the profile has the previous directory")

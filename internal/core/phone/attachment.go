@@ -191,6 +191,7 @@ func (v *portalConnections) closeAttachment(index int) {
 	if v.download != nil && v.download.attachmentIndex == index {
 		v.download = nil
 	}
+	v.phone.removeRenewalAttachment(index)
 	v.phone.registration.binding.removeAttachment(index)
 	if v.phone.registration.request != nil {
 		v.phone.registration.request.previous.removeAttachment(index)

@@ -17,7 +17,7 @@ var ErrNoIssuer = errors.New("the network has no online issuer of memberships")
 // Enrollment makes Login request a certificate in place of a binding, until EventCertified or EventDenied.
 // Below the lighthouses, the request and its retransmissions are those of a login.
 type Enrollment struct {
-	// Code is nil for the renewal of Config.Certificate.
+	// Code is nil for the renewal of Config.Certificate by a phone that does not register. Any other calls StartRenewal.
 	Code *enrollment.Code
 	// Home is the one that the user has chosen with Code, or that of Config.Certificate.
 	Home topology.Home
@@ -50,8 +50,13 @@ func (p *Phone) sealEnrollment(r *route, lighthouse topology.GroupKey) (sealed [
 			return nil, err
 		}
 	}
+	return p.sealEnrollmentRequest(r, lighthouse, &request)
+}
+
+// sealEnrollmentRequest sets the lighthouse key of r, and returns the signaling.Envelope of request in outbound[1].
+func (p *Phone) sealEnrollmentRequest(r *route, lighthouse topology.GroupKey, request *enrollment.Request) (sealed []byte, err error) {
 	envelope := signaling.Envelope{Kind: signaling.EnvelopeEnrollment, Generation: lighthouse.Generation}
-	envelope.Encapsulation, r.lighthouseKey, err = crypt.Encapsulate(lighthouse.PublicKey, signaling.EnrollmentKeyLabel, random)
+	envelope.Encapsulation, r.lighthouseKey, err = crypt.Encapsulate(lighthouse.PublicKey, signaling.EnrollmentKeyLabel, p.host.config.Random)
 	if err != nil {
 		return nil, err
 	}
@@ -59,13 +64,21 @@ func (p *Phone) sealEnrollment(r *route, lighthouse topology.GroupKey) (sealed [
 	return r.lighthouseKey.Seal(envelope.Append(p.host.outbound[1][:0]), crypt.Uplink, plaintext), nil
 }
 
+// openEnrollmentReply accepts a denial, and a certificate for address that the directory's signers have issued.
+func (p *Phone) openEnrollmentReply(r *route, sealed []byte, address identity.Address) (reply enrollment.Reply, isValid bool) {
+	plaintext, isAuthentic := r.lighthouseKey.Open(p.host.inbound[0][:0], crypt.Downlink, sealed)
+	if !isAuthentic || !reply.Parse(plaintext) {
+		return reply, false
+	}
+	return reply, !reply.IsGranted || reply.Certificate.GetAddress() == address && reply.Certificate.Verify(p.directory.ListMemberSigners())
+}
+
 func (p *Phone) handleEnrollmentReply(r *route, sealed []byte) {
-	var reply enrollment.Reply
-	switch plaintext, isAuthentic := r.lighthouseKey.Open(p.host.inbound[0][:0], crypt.Downlink, sealed); {
-	case !isAuthentic || !reply.Parse(plaintext):
+	switch reply, isValid := p.openEnrollmentReply(r, sealed, p.getEnrollingAddress()); {
+	case !isValid:
 	case !reply.IsGranted:
 		p.goOffline(EventDenied, ReasonDenied)
-	case reply.Certificate.GetAddress() == p.getEnrollingAddress() && reply.Certificate.Verify(p.directory.ListMemberSigners()):
+	default:
 		p.emitEvent(Event{Kind: EventCertified, Data: reply.Certificate[:]})
 		p.detach()
 	}

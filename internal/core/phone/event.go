@@ -85,7 +85,7 @@ const (
 	// EventMessage reports an application message, which TakeMessage returns.
 	EventMessage
 
-	// EventCertified completes an Enrollment: Data (a verified identity.Certificate). The phone is offline.
+	// EventCertified completes StartRenewal, or an Enrollment after which the phone is offline: Data (a verified identity.Certificate).
 	EventCertified
 )
 

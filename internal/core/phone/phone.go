@@ -70,6 +70,8 @@ type Phone struct {
 	visit        portalConnections
 	registration registration
 	calls        callTable
+	// renewal is nil unless one is in progress.
+	renewal *renewal
 	// outbox outlives the tenure, and PowerOff.
 	outbox outbox
 	// logoutDeadline is zero unless a logout waits for the peers of its calls, and clock.Never until the phone can reach them.
@@ -167,6 +169,14 @@ func (p *Phone) ChangeNetwork(now clock.Time, region topology.GroupID) error {
 // phone sends nothing until ChangeNetwork or Login. Calls continue.
 func (p *Phone) LeaveNetwork() { p.visit.closeAttachments() }
 
+// LeavePortals is LeaveNetwork for a phone that keeps its address, and so can tell its portals to erase the attachments.
+func (p *Phone) LeavePortals() {
+	for index := range p.visit.attachments {
+		p.visit.sendDetach(index)
+	}
+	p.LeaveNetwork()
+}
+
 // PowerOff ends all calls with ReasonPowerOff, closes the attachments and erases the keys, without
 // sending anything. The binding stays. A later Login starts a new tenure, by which the peers of those
 // calls learn that they have ended.
@@ -201,9 +211,7 @@ func (p *Phone) goOffline(kind EventKind, reason Reason) {
 
 // detach is PowerOff, after telling the portals.
 func (p *Phone) detach() {
-	for index := range p.visit.attachments {
-		p.visit.sendDetach(index)
-	}
+	p.LeavePortals()
 	p.PowerOff()
 }
 
@@ -219,6 +227,7 @@ func (p *Phone) Advance(now clock.Time) {
 	p.visit.advanceDownload(now)
 	p.advanceLogout(now)
 	p.registration.advance(now)
+	p.advanceRenewal(now)
 	p.calls.advance(now)
 	p.advanceOutbox(now)
 }
@@ -228,7 +237,7 @@ func (p *Phone) GetNextTimer() clock.Time {
 	if p.registration.state == StateOffline {
 		return clock.Never
 	}
-	return min(p.visit.getNextTimer(), p.registration.getNextTimer(), p.calls.getNextTimer(), p.outbox.getNextTimer(), p.getLogoutTimer())
+	return min(p.visit.getNextTimer(), p.registration.getNextTimer(), p.calls.getNextTimer(), p.outbox.getNextTimer(), p.getLogoutTimer(), p.getRenewalTimer())
 }
 
 func (p *Phone) emitEvent(event Event) {

@@ -17,6 +17,9 @@ const maxNoSpineCount = 3
 // handleAccessRefusal processes a refusal by the portal, relay or spine. These know the phone's
 // location but must not end its registration, so only reasons that cause a retry are accepted.
 func (p *Phone) handleAccessRefusal(now clock.Time, index int, refusal *wire.Refusal) {
+	if p.renewal != nil && p.renewal.hasTag(refusal.Tag) {
+		return // Its route is not that of the binding.
+	}
 	var refused *retransmitter
 	var refusedCall *call
 	if p.registration.request != nil && p.registration.request.hasTag(refusal.Tag) {

@@ -94,7 +94,6 @@ func (g *registration) prepareRequest(now clock.Time, transmissionCount uint8) b
 // sealRequest sets up the request's keys and encodes its payload. The phone-spine key is fresh even
 // for a resumed request, because anything reused would be visible at the portals of two visits.
 func (g *registration) sealRequest(r *request) error {
-	random := g.phone.host.config.Random
 	lighthouse := g.phone.getOwnLighthouseKey()
 	if r.isKeyRequest {
 		lighthouse = g.phone.drawLighthouseKey()
@@ -110,13 +109,9 @@ func (g *registration) sealRequest(r *request) error {
 	if !isListed {
 		spine = g.selectOtherSpineGroup()
 	}
-	r.route.encapsulation, r.route.spineKey, err = crypt.Encapsulate(spine.PublicKey, wire.SpineKeyLabel, random)
-	if err != nil {
+	if err := g.phone.visit.completeRoute(&r.route, spine, lighthouse); err != nil {
 		return err
 	}
-	r.route.spineGroup, r.route.spineGeneration = spine.ID, spine.Generation
-	r.route.lighthouseGroup, r.route.lighthouseGeneration = lighthouse.ID, lighthouse.Generation
-	r.route.relayGeneration = getRegion(g.phone.directory, g.phone.visit.region).KeyGeneration
 	if r.invitePayload != nil {
 		r.invitePayload, r.refreshPayload = g.sealForSpine(&r.route, r.invitePayload, false), g.sealForSpine(&r.route, r.refreshPayload, false)
 	}
@@ -124,6 +119,15 @@ func (g *registration) sealRequest(r *request) error {
 		r.payloads = append(r.payloads, g.sealForSpine(&r.route, envelope, false))
 	}
 	return nil
+}
+
+// completeRoute gives r a fresh phone-spine key, and records its groups and their key generations.
+func (v *portalConnections) completeRoute(r *route, spine, lighthouse topology.GroupKey) (err error) {
+	r.encapsulation, r.spineKey, err = crypt.Encapsulate(spine.PublicKey, wire.SpineKeyLabel, v.phone.host.config.Random)
+	r.spineGroup, r.spineGeneration = spine.ID, spine.Generation
+	r.lighthouseGroup, r.lighthouseGeneration = lighthouse.ID, lighthouse.Generation
+	r.relayGeneration = getRegion(v.phone.directory, v.region).KeyGeneration
+	return err
 }
 
 // sealForSpine returns the wire.SpineEnvelope of sealed, which may be in outbound[1].

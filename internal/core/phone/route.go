@@ -75,9 +75,12 @@ func (p *Phone) handleFrame(now clock.Time, index int, frame *access.Reply) {
 		return
 	}
 	p.host.observeLayer(frame.Payload)
-	routes := [...]*route{&p.registration.binding, nil}
+	routes := [...]*route{&p.registration.binding, nil, nil}
 	if p.registration.request != nil {
 		routes[1] = p.registration.request.getOtherRoute()
+	}
+	if p.renewal != nil {
+		routes[2] = &p.renewal.route
 	}
 	for _, r := range routes {
 		if r == nil || r.attachments == 0 {
@@ -96,6 +99,10 @@ func (p *Phone) handleFrame(now clock.Time, index int, frame *access.Reply) {
 
 // handleDownlink removes the phone-lighthouse layer, into inbound[0]. deadline is in the portal's clock.
 func (p *Phone) handleDownlink(now clock.Time, via path, r *route, downlink *wire.SpineDownlink, deadline clock.Time) {
+	if p.renewal != nil && r == &p.renewal.route {
+		p.handleRenewalDownlink(downlink)
+		return
+	}
 	if downlink.Kind == wire.DownlinkSpineRefusal || downlink.Kind == wire.DownlinkLighthouseRefusal {
 		p.handleDownlinkRefusal(now, via, r, downlink)
 		return

@@ -19,7 +19,11 @@ const (
 
 	// EnrollmentTimeout bounds one attempt to obtain a certificate, with the download of the directory.
 	EnrollmentTimeout = 2 * time.Minute
-	// SuspendRenewalTimeout is the longest time for which a renewal delays a suspension.
+	// RenewalTimeout ends the request for a renewal, unless the path needs longer for one reply. A wake that a call has caused can start it.
+	RenewalTimeout = 5 * time.Second
+	// RenewalRetryInterval is the longest mean time from a request without a result to the next.
+	RenewalRetryInterval = 15 * time.Minute
+	// SuspendRenewalTimeout is the longest time for which a renewal, or the return from unlisted portals, delays a suspension.
 	SuspendRenewalTimeout = 20 * time.Second
 	// IssuerReplyTimeout is how long a lighthouse accepts the reply to a request, and so its replays.
 	IssuerReplyTimeout = CoreLifetime

@@ -56,7 +56,7 @@ type Driver interface {
 	SaveState(state SavedState)
 	// FlushState waits until the latest state is saved.
 	FlushState() error
-	// IsRenewing reports whether a renewal of the membership is in progress, which a suspension would end.
+	// IsRenewing reports whether work that a suspension would end is due or in progress: a renewal of the membership, or the search for better portals.
 	IsRenewing() bool
 	// IsReportPending reports whether an operator's hotline lacks its present state.
 	IsReportPending() bool
