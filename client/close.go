@@ -29,6 +29,7 @@ func (p *Phone) closeWithCause(cause error) (err error) {
 		p.hangUpAll(hangupTimeout)
 		p.waitForShutdown(shutdownTimeout)
 		_ = p.runStep(func(now clock.Time) error {
+			p.core.LeavePortals() // Each wake of a process that closes would otherwise leave two more attachments at one address.
 			p.lifecycle.Stop(now, cause)
 			p.isClosed = true
 			if p.wipeTimer != nil {

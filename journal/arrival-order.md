@@ -44,6 +44,8 @@ The quota no longer counts keepalives and NAT tests, which follow a wake at fixe
 
 ## The repair policy
 
+A portal [no longer retains it](attachment-proofs.md).
+
 A new visit had the prior loss rate, no sample of a full packet, and no policy at all in its second portal. Calls from the login on kept it so.
 
 | Option | Result |
