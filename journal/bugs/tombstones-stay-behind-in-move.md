@@ -3,7 +3,7 @@
 - **Found by** two independent testers, of the lighthouses' state and of the operator's tools (models).
 - **Symptom.** After a takeover, a move and a later loss of the target's disks, the displaced device resumed and rang, although all spines had kept their data.
 - **Cause.** The spines store tombstones by group, and a move copied only rows and inboxes.
-- **Fix.** The source sends all its records before it releases a slot, and the new ones afterward. A restarted source first fetches them from the spines. The target commits each chunk, so that all its members have the records,
+- **Fix.** The source sends all its records before it releases a slot, and the new ones afterward. A restarted source first waits for the spines, and fetches them. The target commits each chunk, so that all its members have the records,
   and answers once a spine has confirmed them. They carry a flag, and have a bound of their own.
 - **The same mistake.** The source's clock stayed behind too. If it had been ahead, a login after the target's loss was reverted. The slot's version floor now starts from that clock, and the target announces it to the spines.
 - **Options.** A slot in each record would permit an exact copy, but would show a spine that slot. Spines could return the sets of all earlier owners, but a removed group's set would then end with the spines that have it.

@@ -245,3 +245,21 @@ func TestTombstoneOutlastsARestartOfItsGroupBeforeItsDelivery(t *testing.T) {
 	network.Run(time.Minute)
 	requireNoRingAtDisplaced(t, network, alice, displaced)
 }
+
+func TestEmptiedSourceWaitsForTheSpinesBeforeItCopiesItsTombstones(t *testing.T) {
+	t.Parallel()
+	network, alice, displaced, holder := startDisplacedPair(t)
+	suspendPhone(t, network, holder)
+	spines := network.GetLevel(topology.Spine)
+	cut := network.Separate(simnet.ToNodes(getLighthouses(network, holder)...), simnet.ToNodes(spines[0]))
+	applyToAll(spines[1:], (*simnet.Router).WipeDisk)
+	applyToAll(spines[1:], (*simnet.Router).Restart)
+	network.WipeGroup(holder.Identity.Group)
+	startMove(network, holder)
+	network.Run(6500 * time.Millisecond)
+	cut.Heal()
+	network.WaitUntil(network.IsReady, network.HasFinishedMoves)
+	displaced.Wake()
+	network.Run(time.Minute)
+	requireNoRingAtDisplaced(t, network, alice, displaced)
+}

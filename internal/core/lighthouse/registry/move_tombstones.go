@@ -20,7 +20,7 @@ type tombstoneExport struct {
 }
 
 // advanceTombstoneExport must be called between two rounds of export. It reports whether the target has every tombstone that the next
-// step needs, and otherwise starts their round. A member that has restarted first fetches the tombstones from the spines.
+// step needs, and otherwise starts their round. A member that has restarted first waits for its links to the spines, and fetches the tombstones.
 func (m *mover) advanceTombstoneExport(now clock.Time, export *slotExport, isReleased bool) bool {
 	t := &export.tombstones
 	if t.chunks != nil {
@@ -29,7 +29,7 @@ func (m *mover) advanceTombstoneExport(now clock.Time, export *slotExport, isRel
 	if t.hasListed && t.hasListedAfterRelease == isReleased {
 		return true
 	}
-	if !m.group.tombstones.FetchRecords(now) {
+	if m.group.epochs.IsAwaitingAnswers(now, m.losses.isFounder) || !m.group.tombstones.FetchRecords(now) {
 		return false
 	}
 	t.hasListed, t.hasListedAfterRelease = true, isReleased
