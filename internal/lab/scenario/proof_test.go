@@ -20,6 +20,14 @@ import (
 // traceLifetime is the time for which a portal may show a wake.
 const traceLifetime = 10 * time.Second
 
+// isPacketTo matches the packets of kind that a portal sends to p.
+func isPacketTo(p *simnet.Phone, kind access.PacketKind) simnet.Filter {
+	return func(message *simnet.Message) bool {
+		var packet access.Packet
+		return simnet.To(p)(message) && packet.Parse(message.Data) && packet.Kind == kind
+	}
+}
+
 // hasSizeOfDetach also matches an empty acknowledgment.
 func hasSizeOfDetach(message *simnet.Message) bool {
 	var packet access.Packet
@@ -65,8 +73,9 @@ func TestWakeLeavesNoAbandonedAttachment(t *testing.T) {
 						requireOnlyUsedAttachments(t, network, bob) // A first login abandons handshakes too.
 						suspendPhone(t, network, bob)
 						network.Run(traceLifetime)
-						if lostResponseCount > 0 {
-							network.Drop(simnet.To(bob), hasPacketKind(access.PacketResponse)).Limit(lostResponseCount)
+						losses := network.Drop(isPacketTo(bob, access.PacketResponse)).Limit(1)
+						if lostResponseCount == 0 {
+							losses.Remove()
 						}
 						radio := network.Hold(simnet.From(bob))
 						call := alice.Call(bob)
@@ -74,6 +83,7 @@ func TestWakeLeavesNoAbandonedAttachment(t *testing.T) {
 						network.Run(radioDelay)
 						radio.Release()
 						network.WaitUntil(call.HasRung, bob.HasTwoBoundPortals)
+						require.Len(t, losses.Messages, lostResponseCount)
 						require.NoError(t, call.Cancel())
 						network.Run(traceLifetime)
 						require.Len(t, bob.GetPortals(), 2)
@@ -103,7 +113,7 @@ func TestWakeProvesBothAttachmentsDespiteLosses(t *testing.T) {
 				network.Run(max(timing.ProofDelay-roundTrip, 0) + 2500*time.Millisecond)
 				require.True(t, losses.HasMatched())
 				losses.Remove()
-				resets := network.Copy(simnet.To(bob), hasPacketKind(access.PacketReset))
+				resets := network.Copy(isPacketTo(bob, access.PacketReset))
 				network.Run(2 * traceLifetime)
 				require.False(t, resets.HasMatched())
 				require.True(t, slices.Equal(portals, bob.GetPortals()))
@@ -149,7 +159,7 @@ func TestPhoneWhoseSuspensionIsUnansweredKeepsItsAttachments(t *testing.T) {
 	network.Run(traceLifetime)
 	portals := bob.GetPortals()
 	network.Drop(simnet.SentBy(bob), simnet.AtHop(simnet.PortalToRelay))
-	resets := network.Copy(simnet.To(bob), hasPacketKind(access.PacketReset))
+	resets := network.Copy(isPacketTo(bob, access.PacketReset))
 	require.NoError(t, bob.StartSuspension())
 	network.Run(2 * traceLifetime)
 	require.Equal(t, phone.StateSuspending, bob.GetState())
