@@ -17,6 +17,8 @@ import (
 const (
 	missingListWarning = "No revocations.update was passed. If a lighthouse's directory has one, it may hold revocations that no bundle has:\n" +
 		"repeat this command with that file too.\n"
+	missingHomeListWarning = "Fewer revocation lists were passed than the network has homes. A home that was cut off may hold other revocations:\n" +
+		"repeat this command with the revocations.update of a lighthouse of each home.\n"
 	unknownLifetimeWarning = "Memberships issued after the backup are unknown, so new revocations never expire. To let them, state the longest\n" +
 		"membership ever issued with `mist authority publish-revocations --earlier-days DAYS`.\n"
 )
@@ -26,8 +28,8 @@ func (a *authorityCommands) newRecoverCommand() *cobra.Command {
 		Use:   "recover TOPOLOGY_FILE BUNDLE_FILE... [REVOCATIONS_FILE]",
 		Short: "Bring a restored backup up to date from the routers' installed bundles",
 		Long: "Recover the IDs, group keys and revocations that were signed after the backup. Pass the current topology\n" +
-			"file, the router.bundle of one trusted member of each relay, spine and lighthouse group, and a lighthouse's\n" +
-			"revocations.update if it has one. Bundles hold secrets: copy them over SSH, and delete the copies afterward.",
+			"file, the router.bundle of one trusted member of each relay, spine and lighthouse group, and the revocations.update\n" +
+			"of a lighthouse of each home that has one. Bundles hold secrets: copy them over SSH, and delete the copies afterward.",
 		Args: cobra.MinimumNArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			spec, err := topologyfile.LoadSpec(arguments[0])
@@ -80,6 +82,8 @@ func recoverAuthority(command *cobra.Command, signer *authority.Authority, spec 
 		message += missingListWarning
 	} else if err := signer.CheckRevocationVersion(slices.Collect(maps.Values(listsByPath)), bundles); err != nil {
 		return "", err
+	} else if network := signer.GetNetwork(); network != nil && len(listsByPath) <= len(network.ListRegionalHomes()) {
+		message += missingHomeListWarning
 	}
 	return message + unknownLifetimeWarning + "Repeat any change that no router had installed, then publish.", nil
 }

@@ -16,6 +16,9 @@ import (
 	"github.com/vanterra/mist/internal/router/status"
 )
 
+const otherListHint = "If the authority was restored from a backup, pass the revocations.update of a lighthouse of each home to " +
+	"`mist authority publish-revocations --merge`"
+
 func newRouterSubmitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "submit UPDATE_FILE...",
@@ -36,6 +39,7 @@ func newRouterSubmitCommand() *cobra.Command {
 			return fmt.Errorf("--admin: %w", err)
 		}
 		var commitTimeout time.Duration
+		var listDigest document.Digest
 		for _, path := range paths {
 			encoded, err := readUpdateFile(command, path)
 			if err != nil {
@@ -49,21 +53,21 @@ func newRouterSubmitCommand() *cobra.Command {
 				return markFailure(fmt.Errorf("%s: %w", path, err))
 			}
 			fmt.Fprintf(command.OutOrStdout(), "%s: accepted. Follow it with `mist status`.\n", path)
-			if kind, _ := document.ReadKind(encoded); kind == topology.KindRevocations {
-				commitTimeout = timing.ListCommitTimeout + time.Duration(len(encoded)>>20)*timing.ListCommitTimePerMiB
+			if kind, digest, _ := document.ReadKindAndDigest(encoded); kind == topology.KindRevocations {
+				listDigest, commitTimeout = digest, timing.ListCommitTimeout+time.Duration(len(encoded)>>20)*timing.ListCommitTimePerMiB
 			}
 		}
 		if commitTimeout == 0 {
 			return nil
 		}
-		return markFailure(waitForListCommit(command, *adminAddress, commitTimeout))
+		return markFailure(waitForListCommit(command, *adminAddress, listDigest, commitTimeout))
 	}
 	return command
 }
 
-// waitForListCommit returns nil once every lighthouse group has committed the revocation list of the router at adminAddress.
+// waitForListCommit returns nil once every lighthouse group has committed the revocation list with digest, which the router at adminAddress has accepted.
 // During a cut it waits only for the groups on this side. A portal or a regional spine has no link across the cut, and so waits for timeout.
-func waitForListCommit(command *cobra.Command, adminAddress string, timeout time.Duration) error {
+func waitForListCommit(command *cobra.Command, adminAddress string, digest document.Digest, timeout time.Duration) error {
 	command.PrintErrf("Waiting up to %v for every lighthouse group to commit the revocations\n", timeout)
 	var isCommittedWithinReach bool
 	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(timing.EndpointCheckRetryInterval) {
@@ -71,7 +75,11 @@ func waitForListCommit(command *cobra.Command, adminAddress string, timeout time
 		if err != nil {
 			return fmt.Errorf("the commit of the revocation list is unknown; submit it again: %w", err)
 		}
-		version := max(report.Updates[topology.KindRevocations.String()], 1)
+		if report.RevocationsDigest != digest.String() {
+			return errors.New("the router does not report this revocation list, so a revoked member may still be admitted. " +
+				"Either it has received a newer list, or it runs an earlier release. " + otherListHint)
+		}
+		version := report.RevocationsVersion
 		if report.CommittedRevocations >= version {
 			fmt.Fprintf(command.OutOrStdout(), "Every lighthouse group has committed revocation list %d.\n", version)
 			return nil
@@ -87,7 +95,7 @@ func waitForListCommit(command *cobra.Command, adminAddress string, timeout time
 		return nil
 	}
 	return fmt.Errorf("not every lighthouse group has committed the revocation list after %v, so a revoked member may still be admitted. "+
-		"The routers keep trying. `mist status` shows a group that is down, moves slots or refuses the list; submit it again afterward", timeout)
+		"The routers keep trying. `mist status` shows a group that is down, moves slots or refuses the list; submit it again afterward. %s", timeout, otherListHint)
 }
 
 func readUpdateFile(command *cobra.Command, path string) ([]byte, error) {

@@ -129,6 +129,9 @@ func (r *Router) buildReport() *status.Report {
 	}
 	report.ClockOffset = r.neighborClocks.GetOffset(r.neighborClocks.ListVoters(current.View, clock.Now()), clock.Now(), report.WallClock).Round(time.Second)
 	report.Home, report.UnreachableHomes, report.ReachableRevocations = self.Home, r.listUnreachableHomes(current.View), r.distributor.GetReachableListVersion()
+	if version, digest := r.distributor.GetHeldList(); version > 0 {
+		report.RevocationsVersion, report.RevocationsDigest = version, digest.String()
+	}
 	report.ServiceFailures = r.services.listFailures()
 	if err := current.Credentials.CheckValidity(time.Now()); err != nil {
 		report.CertificateError = err.Error()

@@ -100,6 +100,9 @@ func (d *Distributor) SetDocument(stored *document.Document) {
 		return
 	}
 	d.documents[stored.Kind], d.timer = stored, 0
+	if stored.Kind == topology.KindRevocations {
+		d.listCommit.heldDigest = stored.ComputeDigest()
+	}
 	if current := &d.downloads[stored.Kind]; current.version <= stored.Version {
 		d.cancelDownload(stored.Kind)
 		*current = download{completedVersion: max(current.completedVersion, stored.Version)}
@@ -185,7 +188,10 @@ func (d *Distributor) serveNeighbors(now clock.Time) clock.Time {
 // announceState sends this router's state if it has changed or was asked for, and reports whether the
 // neighbor's must still change. While it must, queries repair any announcement that was lost.
 func (d *Distributor) announceState(now clock.Time, n *neighbor) (isWaiting bool) {
-	own := state{InstalledVersion: d.view.Version, Round: d.getCompletedRound(), CommittedListVersion: d.getAnnouncedListCommit(), IsListCommitted: !d.IsListUncommitted()}
+	own := state{
+		InstalledVersion: d.view.Version, Round: d.getCompletedRound(),
+		CommittedListVersion: d.getAnnouncedListCommit(), IsListCommitted: d.isHeldListCommitted(), ListDigest: d.listCommit.heldDigest,
+	}
 	isWaiting = !n.hasReported || own.InstalledVersion != n.reported.InstalledVersion || own.Round != n.reported.Round ||
 		own.Round > 0 && own.Round < finalRound || d.IsListUncommitted() && (d.reportsLocalCommit(n) || d.reportsGlobalCommit(n))
 	for kind := range topology.DocumentKindCount {

@@ -19,5 +19,5 @@
 //
 // The leader of each lighthouse group announces the revocation list that its group has committed. A router that holds that list
 // announces it in turn once all groups have, which is how `mist router submit` learns of the commit. It separately announces the
-// list that all groups on its side of a cut have committed.
+// list that all groups on its side of a cut have committed. Each report names its list by a digest, because two lists can have one version.
 package distribution

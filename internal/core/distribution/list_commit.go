@@ -3,11 +3,16 @@ package distribution
 import (
 	"slices"
 
+	"github.com/vanterra/mist/internal/protocol/document"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// listCommit holds versions of the revocation list, up to the router's own.
+// listCommit records the commits of the revocation lists that this router has held. A neighbor's report counts only if it has heldDigest.
 type listCommit struct {
+	heldDigest document.Digest
+	// newest is the highest version that any group is known to have committed. A list of a lower version is outdated, but that does not
+	// show that the newer one has its entries. Only a portal or relay keeps an outdated list, because it downloads none from above.
+	newest uint64
 	// everywhere has been committed by every lighthouse group of the network. It never falls, because a new leader reports
 	// nothing until it has read its list.
 	everywhere uint64
@@ -15,7 +20,12 @@ type listCommit struct {
 	withinReach uint64
 }
 
-// GetCommittedListVersion returns the highest version of the revocation list, up to this router's own, that every lighthouse group
+// GetHeldList returns the version and the digest of this router's revocation list, or zeros.
+func (d *Distributor) GetHeldList() (uint64, document.Digest) {
+	return d.documents[topology.KindRevocations].GetVersion(), d.listCommit.heldDigest
+}
+
+// GetCommittedListVersion returns the version of the latest revocation list that this router has held and every lighthouse group
 // has committed.
 func (d *Distributor) GetCommittedListVersion() uint64 { return d.listCommit.everywhere }
 
@@ -24,15 +34,26 @@ func (d *Distributor) GetReachableListVersion() uint64 {
 	return max(d.listCommit.everywhere, d.listCommit.withinReach)
 }
 
-// IsListUncommitted reports whether this router holds a list that some group has yet to commit.
+// IsListUncommitted reports whether this router holds a list that some group has yet to commit, and that is not outdated.
 func (d *Distributor) IsListUncommitted() bool {
-	return d.listCommit.everywhere < d.documents[topology.KindRevocations].GetVersion()
+	return !d.isHeldListCommitted() && !d.isHeldListOutdated()
+}
+
+func (d *Distributor) isHeldListCommitted() bool {
+	return d.listCommit.everywhere >= d.documents[topology.KindRevocations].GetVersion()
+}
+
+func (d *Distributor) isHeldListOutdated() bool {
+	return d.view.Self.Level <= topology.Relay && d.listCommit.newest > d.documents[topology.KindRevocations].GetVersion()
 }
 
 // getAnnouncedListCommit returns the value of state.CommittedListVersion.
 func (d *Distributor) getAnnouncedListCommit() uint64 {
 	if d.enforcer != nil {
 		return d.enforcer.GetCommittedListVersion()
+	}
+	if d.isHeldListOutdated() {
+		return d.listCommit.newest
 	}
 	return d.GetReachableListVersion()
 }
@@ -57,7 +78,7 @@ func (d *Distributor) reportsGlobalCommit(n *neighbor) bool {
 }
 
 func (d *Distributor) updateListCommit() {
-	if !d.IsListUncommitted() {
+	if d.isHeldListCommitted() {
 		return
 	}
 	// Each lighthouse speaks for its group, and any router of another level for all groups that it reaches.
@@ -65,35 +86,39 @@ func (d *Distributor) updateListCommit() {
 		home  topology.Home
 		group topology.GroupID
 	}
-	self, heldVersion := &d.view.Self, d.documents[topology.KindRevocations].Version
-	versions, isReachable := map[source]uint64{}, map[topology.Home]bool{self.Home: self.Level >= topology.Spine}
+	self, commit, heldVersion := &d.view.Self, &d.listCommit, d.documents[topology.KindRevocations].Version
+	hasCommitted, isReachable := map[source]bool{}, map[topology.Home]bool{self.Home: self.Level >= topology.Spine}
 	if d.enforcer != nil {
-		versions[source{self.Home, self.Group}] = d.enforcer.GetCommittedListVersion()
+		hasCommitted[source{self.Home, self.Group}] = d.enforcer.GetCommittedListVersion() == heldVersion
 	}
-	var everywhere uint64
 	for _, n := range d.neighbors {
-		key := source{home: n.router.Home}
+		key, hasSameList := source{home: n.router.Home}, n.reported.ListDigest == commit.heldDigest
 		if n.router.Level == topology.Lighthouse {
 			key.group = n.router.Group
 		}
 		if d.reportsLocalCommit(n) {
-			versions[key], isReachable[key.home] = max(versions[key], n.reported.CommittedListVersion), isReachable[key.home] || n.isConnected
+			hasCommitted[key] = hasCommitted[key] || hasSameList && n.reported.CommittedListVersion == heldVersion
+			isReachable[key.home], commit.newest = isReachable[key.home] || n.isConnected, max(commit.newest, n.reported.CommittedListVersion)
 		}
-		if d.reportsGlobalCommit(n) && n.reported.IsListCommitted {
-			everywhere = max(everywhere, n.reported.Documents[topology.KindRevocations].Version)
+		if d.reportsGlobalCommit(n) && hasSameList && n.reported.IsListCommitted {
+			commit.everywhere = heldVersion
 		}
 	}
 	var all, reachable []uint64
-	for key, version := range versions {
+	for key, isCommitted := range hasCommitted {
+		var version uint64
+		if isCommitted {
+			version = heldVersion
+		}
 		all = append(all, version)
 		if isReachable[key.home] {
 			reachable = append(reachable, version)
 		}
 	}
 	if self.IsInCore() {
-		everywhere = getMinimum(all)
+		commit.everywhere = max(commit.everywhere, getMinimum(all))
 	}
-	d.listCommit = listCommit{max(d.listCommit.everywhere, min(everywhere, heldVersion)), min(getMinimum(reachable), heldVersion)}
+	commit.withinReach = getMinimum(reachable)
 }
 
 // getMinimum returns zero for no values.

@@ -5,12 +5,16 @@ import (
 
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/codec"
+	"github.com/vanterra/mist/internal/protocol/document"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // marker starts every message, and no other control frame.
 const marker = 0x71
+
+// listDigestOptionType is that of the optional field which holds state.ListDigest.
+const listDigestOptionType = codec.OptionBit | 0x12
 
 type messageType uint8
 
@@ -32,8 +36,10 @@ type state struct {
 	Round            round
 	// CommittedListVersion is that of the revocation list which a lighthouse's group has committed, or for another sender every
 	// group of the homes that it reaches. IsListCommitted reports that every group of the network has committed the sender's list.
+	// Both refer to the list with ListDigest, which the sender holds. A higher version than that list's shows only that it is outdated.
 	CommittedListVersion uint64
 	IsListCommitted      bool
+	ListDigest           document.Digest
 	Documents            [topology.DocumentKindCount]struct {
 		Version uint64
 		// IsOffered permits the receiver to request the document.
@@ -88,10 +94,17 @@ func (m *message) transcode(c *codec.Codec) {
 }
 
 func (m *message) encode() []byte {
-	return codec.Append([]byte{marker}, func(c *codec.Codec) { m.transcode(c) })
+	var options []byte
+	if m.State.ListDigest != (document.Digest{}) {
+		options = codec.AppendOption(nil, listDigestOptionType, m.State.ListDigest[:])
+	}
+	return codec.Append(append(options, marker), func(c *codec.Codec) { m.transcode(c) })
 }
 
 // parse reports whether payload, for which IsMessage holds, is well formed.
 func (m *message) parse(payload []byte) bool {
+	if value, _ := codec.FindOption(payload, listDigestOptionType); len(value) == len(m.State.ListDigest) {
+		m.State.ListDigest = document.Digest(value)
+	}
 	return codec.Parse(codec.SkipOptions(payload)[1:], func(c *codec.Codec) { m.transcode(c) })
 }

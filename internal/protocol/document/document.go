@@ -5,6 +5,7 @@ package document
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -89,12 +90,21 @@ func (d *Document) RestrictToScope(router *topology.Router) {
 	}
 }
 
-// ReadKind returns the kind that an update file claims, without verifying it.
-func ReadKind(encoded []byte) (kind topology.DocumentKind, isFound bool) {
+// Digest identifies a document by its contents. A version does not, because an authority that was restored from a backup signs it again.
+type Digest [sha256.Size]byte
+
+// String returns the digest in hexadecimal.
+func (d Digest) String() string { return hex.EncodeToString(d[:]) }
+
+// ComputeDigest returns the hash of the signed manifest, which covers every block.
+func (d *Document) ComputeDigest() Digest { return sha256.Sum256(d.SignedManifest) }
+
+// ReadKindAndDigest returns the kind that an update file claims and its digest, without verifying it.
+func ReadKindAndDigest(encoded []byte) (kind topology.DocumentKind, digest Digest, isFound bool) {
 	var f file
 	body, hasHeader := bytes.CutPrefix(encoded, []byte(fileHeader))
 	isFound = hasHeader && codec.Parse(body, f.transcode)
-	return f.kind, isFound
+	return f.kind, (&Document{SignedManifest: f.manifest}).ComputeDigest(), isFound
 }
 
 // IsWhole reports whether the document has every block.

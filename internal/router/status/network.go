@@ -69,13 +69,16 @@ func FetchNetwork(ctx context.Context, routers []*Router, now time.Time) *Networ
 	}
 	_ = requests.Wait() // Each router records its own error.
 	network := &Network{Routers: routers}
-	reportsByVersion := map[uint64]*Report{}
+	reportsByVersion, reportsByListVersion := map[uint64]*Report{}, map[uint64]*Report{}
 	replicaCounts, hasLeader := map[topology.GroupID]int{}, map[topology.GroupID]bool{}
 	for _, router := range routers {
 		if report := router.Report; report != nil {
 			network.TopologyVersion = max(network.TopologyVersion, report.TopologyVersion)
 			if report.TopologyRevision != "" {
 				reportsByVersion[report.TopologyVersion] = cmp.Or(reportsByVersion[report.TopologyVersion], report)
+			}
+			if other := reportsByListVersion[report.RevocationsVersion]; report.RevocationsVersion > 0 && (other == nil || other.Level < report.Level) {
+				reportsByListVersion[report.RevocationsVersion] = report
 			}
 			if report.Level == topology.Lighthouse {
 				replicaCounts[report.Group]++
@@ -88,6 +91,10 @@ func FetchNetwork(ctx context.Context, routers []*Router, now time.Time) *Networ
 			router.Problems = report.listProblems(network.TopologyVersion, now)
 			if other := reportsByVersion[report.TopologyVersion]; report.TopologyRevision != "" && report.TopologyRevision != other.TopologyRevision {
 				router.Problems = append(router.Problems, fmt.Sprintf("its topology version %d differs from that of %s: two copies of the authority have signed", report.TopologyVersion, other.Name))
+			}
+			if other := reportsByListVersion[report.RevocationsVersion]; other != nil && report.RevocationsDigest != other.RevocationsDigest {
+				router.Problems = append(router.Problems, fmt.Sprintf("its revocation list %d differs from that of %s: pass the revocations.update of each "+
+					"to `mist authority publish-revocations --merge`", report.RevocationsVersion, other.Name))
 			}
 			// Only the reports of the whole group show that none of its members leads.
 			if report.Level == topology.Lighthouse && replicaCounts[report.Group] == topology.LighthouseGroupSize && !hasLeader[report.Group] {

@@ -55,7 +55,10 @@ type Report struct {
 	DirectoryVersion uint64 `json:"directory_version,omitempty"`
 	// Updates holds the version of each kind of update that the router offers to its neighbors.
 	Updates map[string]uint64 `json:"updates,omitempty"`
-	// CommittedRevocations is the version of the revocation list, up to the router's own, that every lighthouse group has committed.
+	// RevocationsVersion and RevocationsDigest identify the revocation list that the router offers, if any.
+	RevocationsVersion uint64 `json:"revocations_version,omitempty"`
+	RevocationsDigest  string `json:"revocations_digest,omitempty"`
+	// CommittedRevocations is the version of the latest list that the router has offered and every lighthouse group has committed.
 	CommittedRevocations uint64 `json:"committed_revocations,omitempty"`
 	// ReachableRevocations is CommittedRevocations without the homes on the other side of a cut.
 	ReachableRevocations uint64 `json:"reachable_revocations,omitempty"`
