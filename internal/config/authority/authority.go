@@ -56,6 +56,8 @@ type state struct {
 	RevokedPortals []topology.PortalKeyDigest `json:",omitempty"`
 	// AbsentRouterKeys holds the keys whose enrollment a recovery ended, by name, so that they can still be revoked.
 	AbsentRouterKeys map[string][32]byte `json:",omitempty"`
+	// AbsentPortalDigests holds the result of findPortalDigest for the routers of AbsentRouterKeys.
+	AbsentPortalDigests map[string]topology.PortalKeyDigest `json:",omitempty"`
 	// RevokedMembers holds the hashes of the newest entries of Members.Revocations, oldest first.
 	RevokedMembers [][32]byte
 	Members        memberState
@@ -203,6 +205,7 @@ func (a *Authority) EnrollRouter(request pki.Request) error {
 	}
 	a.state.Routers[request.Name] = &request
 	delete(a.state.AbsentRouterKeys, request.Name)
+	delete(a.state.AbsentPortalDigests, request.Name)
 	return nil
 }
 
@@ -235,9 +238,10 @@ func (a *Authority) RevokeRouter(name string, now time.Time) (group string, err 
 		return "", fmt.Errorf("router %q is already revoked", name)
 	}
 	a.state.RevokedRouterKeys = append(a.state.RevokedRouterKeys, key)
-	a.recordRevokedPortal(name)
+	a.addRevokedPortals(a.findPortalDigest(name))
 	a.state.Routers[name] = nil
 	delete(a.state.AbsentRouterKeys, name)
+	delete(a.state.AbsentPortalDigests, name)
 	network := a.getPublishedNetwork()
 	network.FormerNodes = slices.DeleteFunc(network.FormerNodes, func(node topologyfile.Node) bool { return node.Name == name })
 	path, found := a.state.SecretHolders[name]

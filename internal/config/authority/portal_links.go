@@ -16,12 +16,41 @@ const PortalLinksFile = "portal-links.txt"
 // maxRevokedPortalCount bounds what the revocations add to the directory.
 const maxRevokedPortalCount = 64
 
-// recordRevokedPortal makes the holders of older links avoid the router with name, if it is an unlisted portal.
-func (a *Authority) recordRevokedPortal(name string) {
-	if request := a.state.Routers[name]; request != nil && a.getPublishedNetwork().IsUnlisted(name) {
-		a.state.RevokedPortals = append(a.state.RevokedPortals, topology.HashPortalKey(request.StaticKey))
-		a.state.RevokedPortals = a.state.RevokedPortals[max(len(a.state.RevokedPortals)-maxRevokedPortalCount, 0):]
+// findPortalDigest returns the digest of the static key of the router with name, or zero if that cannot be an unlisted portal. A router
+// that the network does not know may have been one between a backup and its recovery.
+func (a *Authority) findPortalDigest(name string) topology.PortalKeyDigest {
+	network := a.getPublishedNetwork()
+	switch request, node := a.state.Routers[name], network.FindNode(name); {
+	case !network.MayBeUnlisted(name):
+		return topology.PortalKeyDigest{}
+	case request != nil:
+		return topology.HashPortalKey(request.StaticKey)
+	case node != nil:
+		return node.StaticKeyDigest
+	default:
+		return a.state.AbsentPortalDigests[name]
 	}
+}
+
+// addRevokedPortals makes the holders of older links avoid the portals with digests. It ignores a digest that is zero.
+func (a *Authority) addRevokedPortals(digests ...topology.PortalKeyDigest) {
+	for _, digest := range digests {
+		if digest != (topology.PortalKeyDigest{}) && !slices.Contains(a.state.RevokedPortals, digest) {
+			a.state.RevokedPortals = append(a.state.RevokedPortals, digest)
+		}
+	}
+	a.state.RevokedPortals = a.state.RevokedPortals[max(len(a.state.RevokedPortals)-maxRevokedPortalCount, 0):]
+}
+
+// recoverRevokedPortals adopts the revocations in the directories of bundles that previous does not include. bundles is sorted by version.
+func (a *Authority) recoverRevokedPortals(previous *topologyfile.Network, bundles []InstalledBundle) {
+	var digests []topology.PortalKeyDigest
+	for _, installed := range bundles {
+		if installed.directory != nil && !previous.Includes(installed.view) {
+			digests = append(digests, installed.directory.Directory.RevokedPortals...)
+		}
+	}
+	a.addRevokedPortals(digests...)
 }
 
 // addPortalLinks signs the links of network. After the removal of the last set it empties the file.

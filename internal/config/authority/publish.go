@@ -180,6 +180,9 @@ func (a *Authority) assignRouterKeys(network *topologyfile.Network) error {
 			continue
 		}
 		node.PublicKey, node.StaticKey = request.PublicKey, request.StaticKey
+		if node.Spec.IsUnlisted() {
+			node.StaticKeyDigest = topology.HashPortalKey(request.StaticKey)
+		}
 	}
 	return nil
 }

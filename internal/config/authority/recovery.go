@@ -90,12 +90,13 @@ func (a *Authority) Recover(spec *topologyfile.Spec, bundles []InstalledBundle, 
 	if err := a.recoverMemberSeed(); err != nil {
 		return nil, err
 	}
-	serviceFindings, err := a.recoverServices(views)
+	serviceFindings, err := a.recoverServices(views, findNewestDirectory(previous, bundles))
 	if err != nil {
 		return nil, err
 	}
 	serviceFindings = slices.Concat(serviceFindings, a.recoverServers(previous, bundles), a.recoverActiveKey(bundles))
 	a.recoverOldestDirectory(bundles)
+	a.recoverRevokedPortals(previous, bundles)
 	if len(network.RevokedRouters) > len(previous.RevokedRouters) {
 		a.replaceFormerSecrets(now)
 	}
@@ -114,6 +115,16 @@ func (a *Authority) Recover(spec *topologyfile.Spec, bundles []InstalledBundle, 
 		}
 	}
 	return findings, nil
+}
+
+// findNewestDirectory returns nil if previous includes all of bundles that have a directory. bundles is sorted by version.
+func findNewestDirectory(previous *topologyfile.Network, bundles []InstalledBundle) *topology.Directory {
+	for _, installed := range slices.Backward(bundles) {
+		if installed.directory != nil && !previous.Includes(installed.view) {
+			return installed.directory.Directory
+		}
+	}
+	return nil
 }
 
 // recoverOldestDirectory makes new bootstrap files refuse the directories that all of bundles have replaced.
@@ -206,11 +217,13 @@ func (a *Authority) recoverRouters(sourceVersions topologyfile.SourceVersions) (
 		case slices.Contains(a.state.RevokedRouterKeys, node.PublicKey):
 			continue // The revocation is newer than the bundles.
 		case a.isRevokedRouterKey(node.PublicKey): // Only a lighthouse's bundle has the revocation.
+			a.addRevokedPortals(cmp.Or(node.StaticKeyDigest, a.findPortalDigest(node.Name)))
 			a.state.RevokedRouterKeys, a.state.Routers[node.Name] = append(a.state.RevokedRouterKeys, node.PublicKey), nil
 			findings = append(findings, node.Name+" was revoked")
 			continue
 		case enrolled != nil && enrolled.PublicKey != node.PublicKey:
 			a.state.RevokedRouterKeys = append(a.state.RevokedRouterKeys, enrolled.PublicKey)
+			a.addRevokedPortals(a.findPortalDigest(node.Name))
 			fallthrough
 		case node.Revoked && !isKnown:
 			a.state.Routers[node.Name] = nil
@@ -235,16 +248,21 @@ func (a *Authority) withdrawAbsentRouters() (findings []string) {
 	if a.state.AbsentRouterKeys == nil {
 		a.state.AbsentRouterKeys = map[string][32]byte{}
 	}
+	if a.state.AbsentPortalDigests == nil {
+		a.state.AbsentPortalDigests = map[string]topology.PortalKeyDigest{}
+	}
 	for _, name := range slices.Sorted(maps.Keys(a.state.Routers)) {
 		enrolled := a.state.Routers[name]
 		if enrolled == nil || a.state.Network.FindNode(name) != nil {
 			continue
 		}
+		digest := a.findPortalDigest(name)
 		delete(a.state.Routers, name)
 		if a.isRevokedRouterKey(enrolled.PublicKey) {
+			a.addRevokedPortals(digest)
 			findings = append(findings, name+" was revoked and removed")
 		} else {
-			a.state.AbsentRouterKeys[name] = enrolled.PublicKey
+			a.state.AbsentRouterKeys[name], a.state.AbsentPortalDigests[name] = enrolled.PublicKey, digest
 			findings = append(findings, name+" is not in the network and may have been revoked, so it is no longer enrolled")
 		}
 	}

@@ -13,8 +13,14 @@ import (
 )
 
 // recoverServices adopts the keys of the issuer and the push gateways from the newest lighthouse view of each home in views,
-// which are sorted by version.
-func (a *Authority) recoverServices(views []*topology.View) (findings []string, _ error) {
+// which are sorted by version. directory, unless it is nil, supplies the lifetime of memberships.
+func (a *Authority) recoverServices(views []*topology.View, directory *topology.Directory) (findings []string, _ error) {
+	if issuer := &a.state.Network.Issuer; directory != nil {
+		if directory.Issuer != nil && (issuer.Directory == nil || issuer.Directory.Lifetime != directory.Issuer.Lifetime) {
+			findings = append(findings, fmt.Sprintf("[issuer] needs membership_lifetime = %q", directory.Issuer.Lifetime))
+		}
+		issuer.Directory = directory.Issuer
+	}
 	isRecovered := map[topology.Home]bool{}
 	for _, view := range slices.Backward(views) {
 		if view.Self.Level != topology.Lighthouse || isRecovered[view.Self.Home] {
@@ -50,9 +56,27 @@ func (a *Authority) recoverIssuer(view *topology.View) (findings []string, err e
 			issuer.KeyGeneration, issuer.OldestKeyGeneration))
 	}
 	if view.Self.Home == topology.GlobalHome {
-		issuer.View = view.Issuer
+		findings = append(findings, adoptIssuerSettings(issuer, view.Issuer)...)
 	}
 	return findings, nil
+}
+
+// adoptIssuerSettings describes the settings in which view, which is nil without an issuer, differs from issuer.
+func adoptIssuerSettings(issuer *topologyfile.Issuer, view *topology.IssuerView) (findings []string) {
+	if view == nil {
+		issuer.View, issuer.HasRoster = nil, false
+		return nil
+	}
+	if issuer.View == nil || issuer.View.Address != view.Address {
+		findings = append(findings, fmt.Sprintf("[issuer] needs address = %q", view.Address))
+	}
+	if view.HasRoster != nil && *view.HasRoster != issuer.HasRoster {
+		issuer.HasRoster = *view.HasRoster
+		findings = append(findings, fmt.Sprintf("[issuer] needs roster = %t", issuer.HasRoster))
+	}
+	issuer.View = new(*view)
+	issuer.View.HasRoster = nil
+	return findings
 }
 
 func (a *Authority) findIssuerGenerations(view *topology.IssuerView) (oldest, newest uint8, err error) {

@@ -33,9 +33,12 @@ func (n *Network) GetView(node *Node) *topology.View {
 		view.Slots, view.Move, view.InitialSlots, view.IntermediateSlots = home.Slots, home.Move, home.InitialSlots, home.IntermediateSlots
 		view.TURNSecret, view.Push, view.ChannelGeneration = home.TURNSecret, home.getPushView(), home.ChannelGeneration
 		view.RevokedMembers, view.Revocations, view.KeyHistory = n.RevokedMembers, n.Revocations, *n.getKeyHistory(node.Home)
-		if node.Home == topology.GlobalHome {
-			view.Issuer = n.Issuer.View
-		} else if n.Issuer.View != nil {
+		switch {
+		case n.Issuer.View == nil:
+		case node.Home == topology.GlobalHome:
+			view.Issuer = new(*n.Issuer.View)
+			view.Issuer.HasRoster = new(n.Issuer.HasRoster)
+		default:
 			view.IssuerKeys = n.Issuer.View.SigningKeys
 		}
 	}

@@ -153,10 +153,10 @@ func (s *Spec) validateUnlistedHosts() error {
 	return nil
 }
 
-// IsUnlisted reports whether the router with name is an unlisted portal, or was one in an earlier version.
-func (n *Network) IsUnlisted(name string) bool {
+// MayBeUnlisted reports whether the router with name is an unlisted portal, was one in an earlier version, or is unknown.
+func (n *Network) MayBeUnlisted(name string) bool {
 	node := n.findKnownNode(name)
-	return node != nil && node.Spec.IsUnlisted()
+	return node == nil || node.Spec.IsUnlisted()
 }
 
 // checkUnlistedSets refuses a change of a portal's set. Those who knew the portal before would still know its secret.

@@ -35,6 +35,8 @@ type Router struct {
 	Home Home `cbor:"7,keyasint,omitempty" json:",omitempty"`
 	// UnlistedSet is the portallink.SetID of an unlisted portal, and otherwise zero.
 	UnlistedSet uint32 `cbor:"8,keyasint,omitempty" json:",omitempty"`
+	// StaticKeyDigest is zero except at an unlisted portal. With it, an authority that was recovered from views can revoke the portal.
+	StaticKeyDigest PortalKeyDigest `cbor:"9,keyasint,omitzero" json:",omitzero"`
 }
 
 // View is the part of the topology that one router may know. A lighthouse's slots, moves, TURN secret and
