@@ -106,6 +106,15 @@ func (h *history) removeUnlistedSet() {
 	}
 }
 
+func (h *history) revokeRemovedPortals() {
+	for _, name := range h.removedNames {
+		if _, err := h.signer.RevokeRouter(name, time.Now()); err != nil { // It was added and removed after the backup.
+			require.NoError(h.t, h.signer.EnrollRouter(h.requests[name]))
+			h.revokeRouter(name)
+		}
+	}
+}
+
 func (h *history) publishRandomChange() {
 	issuer := h.spec.Issuer
 	changes := []func(){
@@ -216,12 +225,7 @@ func TestRecoveredAuthorityEqualsTheCurrentOne(t *testing.T) {
 				if seizedIndex >= 0 {
 					h.revokeRouter(h.spec.Routers[seizedIndex].Name)
 				}
-				for _, name := range h.removedNames {
-					if _, err := h.signer.RevokeRouter(name, time.Now()); err != nil { // It was added and removed after the backup.
-						require.NoError(t, h.signer.EnrollRouter(h.requests[name]))
-						h.revokeRouter(name)
-					}
-				}
+				h.revokeRemovedPortals()
 				h.publish()
 			}
 			expected, actual := current.listFields(), recovered.listFields()

@@ -69,16 +69,13 @@ func FetchNetwork(ctx context.Context, routers []*Router, now time.Time) *Networ
 	}
 	_ = requests.Wait() // Each router records its own error.
 	network := &Network{Routers: routers}
-	reportsByVersion, reportsByListVersion := map[uint64]*Report{}, map[uint64]*Report{}
+	reportsByVersion := map[uint64]*Report{}
 	replicaCounts, hasLeader := map[topology.GroupID]int{}, map[topology.GroupID]bool{}
 	for _, router := range routers {
 		if report := router.Report; report != nil {
 			network.TopologyVersion = max(network.TopologyVersion, report.TopologyVersion)
 			if report.TopologyRevision != "" {
 				reportsByVersion[report.TopologyVersion] = cmp.Or(reportsByVersion[report.TopologyVersion], report)
-			}
-			if other := reportsByListVersion[report.RevocationsVersion]; report.RevocationsVersion > 0 && (other == nil || other.Level < report.Level) {
-				reportsByListVersion[report.RevocationsVersion] = report
 			}
 			if report.Level == topology.Lighthouse {
 				replicaCounts[report.Group]++
@@ -92,10 +89,6 @@ func FetchNetwork(ctx context.Context, routers []*Router, now time.Time) *Networ
 			if other := reportsByVersion[report.TopologyVersion]; report.TopologyRevision != "" && report.TopologyRevision != other.TopologyRevision {
 				router.Problems = append(router.Problems, fmt.Sprintf("its topology version %d differs from that of %s: two copies of the authority have signed", report.TopologyVersion, other.Name))
 			}
-			if other := reportsByListVersion[report.RevocationsVersion]; other != nil && report.RevocationsDigest != other.RevocationsDigest {
-				router.Problems = append(router.Problems, fmt.Sprintf("its revocation list %d differs from that of %s: pass the revocations.update of each "+
-					"to `mist authority publish-revocations --merge`", report.RevocationsVersion, other.Name))
-			}
 			// Only the reports of the whole group show that none of its members leads.
 			if report.Level == topology.Lighthouse && replicaCounts[report.Group] == topology.LighthouseGroupSize && !hasLeader[report.Group] {
 				router.Problems = append(router.Problems, "its group has no leader")
@@ -103,7 +96,24 @@ func FetchNetwork(ctx context.Context, routers []*Router, now time.Time) *Networ
 		}
 		network.ProblemCount += len(router.Problems)
 	}
+	network.compareRevocationLists()
 	return network
+}
+
+// compareRevocationLists adds a problem to each router whose list differs from that of the highest router with the same version.
+func (n *Network) compareRevocationLists() {
+	routers := slices.DeleteFunc(slices.Clone(n.Routers), func(router *Router) bool { return router.Report == nil })
+	slices.SortStableFunc(routers, func(a, b *Router) int { return cmp.Compare(b.Level, a.Level) })
+	reportsByVersion := map[uint64]*Report{}
+	for _, router := range routers {
+		version := router.Report.RevocationsVersion
+		reportsByVersion[version] = cmp.Or(reportsByVersion[version], router.Report)
+		if other := reportsByVersion[version]; router.Report.RevocationsDigest != other.RevocationsDigest {
+			router.Problems = append(router.Problems, fmt.Sprintf("its revocation list %d differs from that of %s: pass the revocations.update of each "+
+				"to `mist authority publish-revocations --merge`", version, other.Name))
+			n.ProblemCount++
+		}
+	}
 }
 
 func (r *Router) fetchReport(ctx context.Context) {
