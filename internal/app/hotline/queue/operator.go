@@ -76,7 +76,7 @@ func (o *operator) load(now time.Time, record OperatorRecord, wrapUpTime time.Du
 		o.idleTime = now.Add(-getAge(now, record.IdleTime))
 	}
 	if o.OperatorRecord, o.busyTime = record, (time.Time{}); record.IsBusy {
-		o.busyTime = now.Add(timing.OperatorBusyTimeout)
+		o.busyTime = now.Add(timing.OperatorBusyTimeout - getAge(now, record.Revision))
 	}
 }
 
@@ -155,7 +155,7 @@ func (q *Queue) HandleReport(now time.Time, address string, report hotline.Repor
 	if hasEndedCall || report.Presence != o.Presence {
 		record.IdleTime = now.UnixMicro()
 	}
-	if record != o.OperatorRecord || !o.hasReported {
+	if record != o.OperatorRecord || !o.hasReported || record.IsBusy { // The revision dates a call.
 		record, o.hasReported = q.writeOperator(now, record), true
 	}
 	o.load(now, record, q.config.WrapUpTime)

@@ -49,7 +49,7 @@ func (r *request) findReservation() *reservation {
 func (q *Queue) referCaller(now time.Time, r *request, o *operator, position int) {
 	for _, other := range q.requests { // The operator's phone ignores an earlier referral, whose caller would wait for the ring timeout.
 		if other.referralOperator == o && other.referralSerial == o.lastSerial {
-			q.effects = append(q.effects, Effect{Kind: EffectWithdrawal, Session: other.session, Key: other.key, Position: other.sentPosition, Serial: o.lastSerial})
+			q.sendStatus(now, other, Effect{Kind: EffectWithdrawal, Position: q.getPosition(now, other), Serial: o.lastSerial})
 		}
 	}
 	o.lastSerial = max(o.lastSerial+1, uint64(now.UnixMicro()))

@@ -30,6 +30,17 @@ func TestOperatorsMissesAndWrapUpSurviveARestart(t *testing.T) {
 	require.Equal(t, OperatorFree, s.operators["first"].getState(s.now.Add(30*time.Second)))
 }
 
+func TestRestartDoesNotExtendAnOperatorsCall(t *testing.T) {
+	s := newScript(t, testConfig)
+	for range 2 {
+		s.report("first", hotline.Report{Presence: hotline.PresenceAvailable, IsBusy: true})
+		s.run(timing.OperatorBusyTimeout - time.Second)
+	}
+	s = s.startOtherInstance()
+	require.Equal(t, OperatorBusy, s.operators["first"].getState(s.now))
+	require.Equal(t, OperatorFree, s.operators["first"].getState(s.now.Add(time.Second)))
+}
+
 func TestRemovedOperatorStaysSignedOut(t *testing.T) {
 	s := newScript(t, testConfig, "first")
 	s.SetOperators(s.now, testOperators[1:])
