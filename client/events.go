@@ -35,10 +35,10 @@ func (v Verdict) getScreening() phone.Screening {
 		return phone.ScreeningRing
 	case VerdictReject:
 		return phone.ScreeningRefuse
-	case VerdictDefer:
-		return phone.ScreeningDefer
-	default:
+	case VerdictIgnore:
 		return phone.ScreeningIgnore
+	default: // An unknown verdict neither reveals the phone nor erases the call's record.
+		return phone.ScreeningDefer
 	}
 }
 
