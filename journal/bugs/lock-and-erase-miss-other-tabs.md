@@ -6,5 +6,7 @@
 - **Fix.** A tab that has the key holds a Web Lock of its own. A lock steals them all, and a tab asks the browser for its lock before it uses the key, so a frozen one cannot reopen.
   An erasure clears the screen first, tells all tabs and the service worker on a channel, and empties the store before it deletes the database.
 - **What failed.** A frozen tab blocks the deletion, and nothing can end it from outside. The records are gone by then, and the screen says what remains to do in place of reporting success.
+- **Bugs in the first fix,** found by a new tester (a model). A full disk failed the emptying, and so prevented the deletion. A stalled removal of the service worker left the push subscription, which is now ended first.
+  A locked tab did not notice that another had removed the password.
 - **Cost.** A lock waits 1 s for the suspension, not 10 s. A phone that it closes awake gets its next push 1.5 s later.
-- **Tests.** `TestLockReachesEveryTab`, `TestErasureReachesEveryTabWithoutTheWebHost`, `TestErasureReachesAFrozenTab`.
+- **Tests.** `TestLockReachesEveryTab`, `TestErasureReachesEveryTabWithoutTheWebHost`, `TestErasureReachesAFrozenTab`, `TestErasureCompletesIfItsOtherStepsFail`.

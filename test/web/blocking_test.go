@@ -15,6 +15,7 @@ import (
 	"github.com/vanterra/mist/internal/config/pki"
 	"github.com/vanterra/mist/internal/protocol/portallink"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
 // censor is a link of unlimited bandwidth that blocks nothing at first.
@@ -206,6 +207,41 @@ func TestPortalLinkBeforeAPlainInvitation(t *testing.T) {
 }
 
 // TestBootstrapFileBringsAStrandedPageBack lets the files name portals that no directory has, as those of a later publication would be.
+// signBootstrap returns a bootstrap file that lists only the portals of link.
+func signBootstrap(t *testing.T, signer topology.Signer, link *portallink.Link) []byte {
+	t.Helper()
+	region := link.GetRegion()
+	for index := range region.Portals {
+		region.Portals[index].IsUnlisted = false
+	}
+	contents, err := signer.SignBootstrap(&topology.Bootstrap{
+		Version: 2, OldestVersion: 1, Authorities: []ed25519.PublicKey{signer.GetPublicKey()}, Regions: []topology.Region{region},
+	})
+	require.NoError(t, err)
+	return contents
+}
+
+func TestRestoreKeepsTheServerFileOfItsBackup(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, networkOptions{unlistedSetCount: 1})
+	censor, link := n.startCensor(), n.ListPortalLinks()[0]
+	authority, err := n.ReadAuthority()
+	require.NoError(t, err)
+	n.buildSite(signBootstrap(t, topology.NewSigner(authority.GetIssuingKey()), link), false)
+	censor.blockSet(link)
+	backup, err := localphonetest.NewProfile(t, n.Cluster, "Alice").Export()
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "backup.txt")
+	require.NoError(t, os.WriteFile(path, backup, 0o600))
+
+	p := n.startBrowser(aliceFrequency, censor.getBrowserOptions()...).openPage(string(n.site))
+	p.fill("#invitation", "no code") // It installs the site's file.
+	p.click("#join")
+	p.waitForText("incomplete or mistyped")
+	p.restoreBackup(path)
+	p.waitForStatus("statusOnline")
+}
+
 func TestBootstrapFileBringsAStrandedPageBack(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, networkOptions{unlistedSetCount: 2})
@@ -215,21 +251,10 @@ func TestBootstrapFileBringsAStrandedPageBack(t *testing.T) {
 	authority, err := n.ReadAuthority()
 	require.NoError(t, err)
 	signer := topology.NewSigner(authority.GetIssuingKey())
-	signBootstrap := func(signer topology.Signer, link *portallink.Link) []byte {
-		region := link.GetRegion()
-		for index := range region.Portals {
-			region.Portals[index].IsUnlisted = false
-		}
-		contents, err := signer.SignBootstrap(&topology.Bootstrap{
-			Version: 2, OldestVersion: 1, Authorities: []ed25519.PublicKey{signer.GetPublicKey()}, Regions: []topology.Region{region},
-		})
-		require.NoError(t, err)
-		return contents
-	}
 
 	// The browser finds the new build at one visit, and uses it at the next.
 	censor.blockListedPortals()
-	n.buildSite(signBootstrap(signer, links[0]), false)
+	n.buildSite(signBootstrap(t, signer, links[0]), false)
 	p.reload()
 	p.waitUntil("navigator.serviceWorker.ready.then((registration) => registration.update()).then(({ waiting }) => waiting)")
 	p.close()
@@ -240,11 +265,11 @@ func TestBootstrapFileBringsAStrandedPageBack(t *testing.T) {
 	censor.blockSet(links[0])
 	p.reload()
 	p.click("#portalsOpen")
-	p.fill("#portalLink", string(signBootstrap(topology.NewSigner(pki.GenerateKey()), links[1])))
+	p.fill("#portalLink", string(signBootstrap(t, topology.NewSigner(pki.GenerateKey()), links[1])))
 	p.click("#portalsAdd")
 	p.waitForText("not from your network")
 	path := filepath.Join(t.TempDir(), "bootstrap.pem")
-	require.NoError(t, os.WriteFile(path, signBootstrap(signer, links[1]), 0o600))
+	require.NoError(t, os.WriteFile(path, signBootstrap(t, signer, links[1]), 0o600))
 	p.runActions(chromedp.SetUploadFiles(chromedp.ID("portalsFile"), []string{path}))
 	p.checkScreen("server-file")
 	p.click("#portalsAddFile")

@@ -55,6 +55,13 @@ func TestLockReachesEveryTab(t *testing.T) {
 	first.call("Page.setWebLifecycleState", object{"state": "active"})
 	first.requireLocked()
 	first.unlock()
+
+	first.click("#settings")
+	first.click("#lockRemove")
+	first.click("#confirm")
+	first.waitFor("#lockSet")
+	third.call("Page.bringToFront", nil)
+	third.waitForStatus("statusOnline") // It must not claim to be locked.
 }
 
 // recordScreensScript posts the name and the text of each screen to a channel.
@@ -113,6 +120,28 @@ func TestErasureReachesAFrozenTab(t *testing.T) {
 	first.click("#join")
 	first.waitForStatus("statusOnline")
 	require.NotContains(t, evaluate[string](first.target, "document.body.innerText"), "Carol")
+}
+
+// failCleanupScript fails a commit like a full disk, and stalls the removal of the service worker like a blocked web host.
+const failCleanupScript = `{
+	IDBObjectStore.prototype.clear = function () { this.transaction.abort(); };
+	ServiceWorkerRegistration.prototype.unregister = () => new Promise(() => {});
+	PushManager.prototype.getSubscription = async () => ({ unsubscribe: async () => { window.name = "unsubscribed"; } });
+	true;
+}`
+
+func TestErasureCompletesIfItsOtherStepsFail(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, networkOptions{})
+	p := n.join(n.startBrowser(aliceFrequency), "Alice")
+	p.waitUntil("navigator.serviceWorker.ready")
+	evaluate[bool](p.target, failCleanupScript)
+	p.click("#settings")
+	p.click("#wipe")
+	p.click("#wipeConfirm")
+	p.waitFor("#invitation")
+	require.NotContains(t, evaluate[string](p.target, readStorageScript), "record/")
+	require.Equal(t, "unsubscribed", evaluate[string](p.target, "window.name"))
 }
 
 func TestRedialOfAHiddenCallStaysHidden(t *testing.T) {

@@ -84,6 +84,14 @@ func TestStrayTapDestroysNothingAndDialsNobody(t *testing.T) {
 	alice.waitFor("#lockSet")
 }
 
+func (p page) restoreBackup(path string) {
+	p.tb.Helper()
+	p.click("#importOpen")
+	p.waitFor("#importFile")
+	p.runActions(chromedp.SetUploadFiles(chromedp.ID("importFile"), []string{path}))
+	p.click("#import")
+}
+
 func TestFailedRestoreKeepsTheServerLink(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, networkOptions{unlistedSetCount: 1})
@@ -96,22 +104,16 @@ func TestFailedRestoreKeepsTheServerLink(t *testing.T) {
 	require.NoError(t, os.WriteFile(truncatedPath, backup[:20], 0o600))
 	for _, finishes := range []string{"join", "restore"} {
 		p := n.startBrowser(aliceFrequency, censor.getBrowserOptions()...).openPage(n.site.FormatPortalLink(n.ListPortalLinks()[0].Format()))
-		restore := func(path string) {
-			p.click("#importOpen")
-			p.waitFor("#importFile")
-			p.runActions(chromedp.SetUploadFiles(chromedp.ID("importFile"), []string{path}))
-			p.click("#import")
-		}
 		p.click("#portalsAdd")
 		p.waitForText("Added.")
-		restore(truncatedPath)
+		p.restoreBackup(truncatedPath)
 		p.waitForText("not a complete Mist backup")
 		p.reload()
 		if finishes == "join" {
 			p.fill("#invitation", n.createLink("Bob"))
 			p.click("#join")
 		} else {
-			restore(backupPath)
+			p.restoreBackup(backupPath)
 		}
 		p.waitForStatus("statusOnline")
 	}

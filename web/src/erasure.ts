@@ -5,7 +5,7 @@ import { sleep } from "./timers.ts";
 
 /** Of the channel that announces an erasure, and of the Web Lock that the erasing page holds until its end. */
 const erasureName = "mist/erasure";
-/** The browser queues the removal of a service worker behind its check for an update, which a blocked web host stalls. */
+/** The browser queues the removal of a service worker behind its check for an update, which a blocked web host stalls. It may also wait for its push service. */
 const cleanupTimeoutMillis = 2000;
 
 const channel = new BroadcastChannel(erasureName);
@@ -23,7 +23,9 @@ async function removeServiceWorker(): Promise<void> {
   const registration = await navigator.serviceWorker?.getRegistration();
   const deleteCaches = async () => Promise.all((await caches.keys()).map((name) => caches.delete(name)));
   await Promise.allSettled([registration && new Notifications(registration).close(), deleteCaches()]);
-  await Promise.race([registration?.unregister(), sleep(cleanupTimeoutMillis)]); // It also ends the push subscription.
+  const unsubscribe = async () => (await registration?.pushManager?.getSubscription())?.unsubscribe();
+  await Promise.race([unsubscribe().catch(console.warn), sleep(cleanupTimeoutMillis)]);
+  await Promise.race([registration?.unregister(), sleep(cleanupTimeoutMillis)]);
 }
 
 /** Tells the other pages and the service worker, and erases all that the site has stored. It needs no network. */

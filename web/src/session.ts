@@ -106,19 +106,22 @@ export class Session {
     if (text.includes("BEGIN") && !(await this.client.hasPortalLink(text))) {
       await profile.verifyBootstrap(text);
       await profile.installBootstrap(text);
-      await this.changeData({ siteBootstrapPath: BOOTSTRAP_PATH });
+      await this.changeData({ siteBootstrapPath: BOOTSTRAP_PATH, hasUserBootstrap: true });
       return;
     }
     await profile.addPortalLink(text);
     this.portalLinkCount = await profile.countPortalLinks();
   }
 
-  /** Copies the profile's portal links and bootstrap file, which an import erases whether or not it succeeds. */
+  /** Copies the profile's portal links and the user's bootstrap file, which an import erases whether or not it succeeds. */
   savePortals(): Promise<void> {
     const readText = (name: string) => new TextDecoder().decode(this.storage.records.get(name));
     const links = readText("portal-links.txt").split("\n").filter(Boolean).reverse(); // The record has the latest first.
-    const { savedPortalLinks = [], savedBootstrap } = this.data;
-    return this.changeData({ savedPortalLinks: [...savedPortalLinks, ...links], savedBootstrap: savedBootstrap ?? readText("bootstrap.pem") });
+    const { savedPortalLinks = [], savedBootstrap, hasUserBootstrap } = this.data;
+    return this.changeData({
+      savedPortalLinks: [...savedPortalLinks, ...links],
+      savedBootstrap: savedBootstrap ?? (hasUserBootstrap ? readText("bootstrap.pem") : undefined), // The site's file may be older than the backup's.
+    });
   }
 
   /** Gives `profile` the result of `savePortals`. A link stays saved while the profile does not know its signer, as an old backup may not. */

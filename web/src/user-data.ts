@@ -26,6 +26,7 @@ export interface UserData {
   portalURLs?: string[];
   /** The site's bootstrap file that the profile has had, or that a newer one from the user has replaced. */
   siteBootstrapPath?: string;
+  hasUserBootstrap?: boolean;
   /** What the profile had before an import, until the next profile has it. */
   savedPortalLinks?: string[];
   savedBootstrap?: string;

@@ -72,11 +72,7 @@ export class EncryptedStorage {
 
   /** Deletes the storage of that name. It needs neither the ownership nor the passphrase. A frozen page that has it open delays the result, but not the removal of the records. */
   static async wipe(name: string): Promise<void> {
-    // The deletion waits for every connection, and a frozen page does not close its own.
-    const database = await openDatabase(name);
-    const store = database.transaction(storeName, "readwrite", { durability: "strict" }).objectStore(storeName);
-    store.clear();
-    await waitForCommit(store.transaction).finally(() => database.close());
+    await clearEntries(name).catch(() => {}); // A full disk or a damaged database permits only the deletion.
     await waitForRequest(indexedDB.deleteDatabase(name));
   }
 
@@ -161,6 +157,18 @@ async function openDatabase(name: string): Promise<IDBDatabase> {
   const database = await waitForRequest(request);
   database.onversionchange = () => database.close(); // A wipe waits for every connection.
   return database;
+}
+
+/** Unlike a deletion, it does not wait for the connection of a frozen page. */
+async function clearEntries(name: string): Promise<void> {
+  const database = await openDatabase(name);
+  try {
+    const store = database.transaction(storeName, "readwrite", { durability: "strict" }).objectStore(storeName);
+    store.clear();
+    await waitForCommit(store.transaction);
+  } finally {
+    database.close();
+  }
 }
 
 /** Makes `token` the owner's, and returns all entries as of that moment. */

@@ -72,10 +72,14 @@ func ReadInvitees(input io.Reader, findHome func(name string) (topology.Home, er
 	return list, nil
 }
 
-// isHeader does not take a note such as "member" for a heading.
+// isHeader does not take a note such as "member" for a heading, unless the row has only that cell or another known heading.
 func isHeader(r row) bool {
 	index := slices.IndexFunc(r.cells, nameHeadingPattern.MatchString)
-	return index == 0 || index > 0 && !strings.EqualFold(r.cells[index], "member") && !strings.EqualFold(r.cells[index], "invitee")
+	if index < 0 {
+		return false
+	}
+	mayBeNote := strings.EqualFold(r.cells[index], "member") || strings.EqualFold(r.cells[index], "invitee")
+	return !mayBeNote || len(r.cells) == 1 || slices.ContainsFunc(r.cells, noteHeadingPattern.MatchString) || slices.ContainsFunc(r.cells, homeHeadingPattern.MatchString)
 }
 
 // inviteeColumns is the layout of a list. The index of a column that it lacks is negative.

@@ -66,8 +66,9 @@ export class App {
         if (this.#shouldSleep()) return this.#closeSession("loading");
         void this.session?.connect();
       }
-      if (!this.#ownership && this.phase !== "locked") await this.#openSession();
       if (this.phase === "locked") this.isUnlockedElsewhere = await RetainedKey.isAnyRetained();
+      // A locked page tries too, because another may have removed the password.
+      if (!this.#ownership && !(this.phase === "locked" && (this.isUnlockedElsewhere || document.hidden))) await this.#openSession();
     });
   }
 
