@@ -2,7 +2,10 @@ package client
 
 import (
 	"errors"
+	"io"
+	"log/slog"
 	"maps"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -107,4 +110,26 @@ func TestRetryOfAnInterruptedEncryptionSurvivesEachStorageError(t *testing.T) {
 			})
 		}
 	}
+}
+
+type lockedStorage struct{ Storage }
+
+func (lockedStorage) Lock() (io.Closer, error) { return nil, ErrProfileInUse }
+
+func TestIncompleteEncryptionWarnsAndPermitsOtherProcesses(t *testing.T) {
+	records := readFiles(t, "testdata/v1/profile")
+	storage := &crashingStorage{maps.Clone(records), 2}
+	require.Len(t, runEncrypt(storage, Secret{}, fixtureSecret), 2)
+	profile, err := OpenProfileWith(ProfileOptions{Storage: storage, Secret: fixtureSecret})
+	require.NoError(t, err)
+	storage.remainingChanges = -1
+	other, err := OpenProfileWith(ProfileOptions{Storage: lockedStorage{storage}, Secret: fixtureSecret})
+	require.NoError(t, err)
+	require.NoError(t, other.GetStorage().Write(ContactsRecord, []byte("contacts")))
+
+	var log strings.Builder
+	phone, err := Start(profile, Options{Logger: slog.New(slog.NewTextHandler(&log, nil))})
+	require.NoError(t, err)
+	require.NoError(t, phone.Close())
+	require.Contains(t, log.String(), "not yet encrypted")
 }

@@ -123,6 +123,9 @@ func Start(profile *Profile, options Options) (*Phone, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := profile.storage.getCompletionError(); err != nil {
+		options.getLogger().Warn("some records of the profile are not yet encrypted under its secret; the next start tries again", "error", err)
+	}
 	p := newPhone(store, certificate, options, nil)
 	if profile.GetDirectory() != "" {
 		p.scheduleWipeCheck()

@@ -76,6 +76,8 @@ type recordStore struct {
 	// isEncryptionPending is set while some records may be unencrypted or, if previousKey is not nil, encrypted under that.
 	isEncryptionPending bool
 	previousKey         *age.X25519Identity
+	// completionErr is why openRecords could not complete a pending encryption.
+	completionErr error
 }
 
 func (r *recordStore) Read(name string) ([]byte, error) {
@@ -159,20 +161,30 @@ func (r *recordStore) checkProfile() error {
 	return nil
 }
 
-func (r *recordStore) writeRecord(recordKey *age.X25519Identity, name string, contents []byte) (err error) {
+func (r *recordStore) writeRecord(recordKey *age.X25519Identity, name string, contents []byte) error {
+	return r.writeRecordIf(recordKey, name, contents, r.checkProfile)
+}
+
+func (r *recordStore) writeRecordIf(recordKey *age.X25519Identity, name string, contents []byte, check func() error) (err error) {
 	if recordKey != nil {
 		contents, err = encryptBytes(contents, recordKey.Recipient())
 		if err != nil {
 			return err
 		}
 	}
-	return writeConditionally(r.backend, name, contents, r.checkProfile)
+	return writeConditionally(r.backend, name, contents, check)
 }
 
 func (r *recordStore) isEncrypted() bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	return r.recordKey != nil
+}
+
+func (r *recordStore) getCompletionError() error {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.completionErr
 }
 
 // openRecords decrypts the key file, and tries to complete an interrupted encryption.
@@ -191,12 +203,13 @@ func openRecords(backend Storage, secret Secret) (*recordStore, ed25519.PrivateK
 	if err := r.readPendingEncryption(); err != nil || !r.isEncryptionPending {
 		return r, privateKey, err
 	}
-	lock, err := backend.Lock()
-	if err != nil {
-		return nil, nil, err
+	// After a failure, as on a full disk or beside a running phone, every record stays readable, and the next open tries again.
+	if lock, err := backend.Lock(); err == nil {
+		defer lock.Close()
+		r.completionErr = r.encryptRecords()
+	} else {
+		r.completionErr = err
 	}
-	defer lock.Close()
-	_ = r.encryptRecords() // Every record stays readable, for example on a full disk, and the next open tries again.
 	return r, privateKey, r.checkKeyFile()
 }
 
@@ -317,23 +330,37 @@ func (r *recordStore) encryptRecords() error {
 	if err := r.backend.Remove(pendingFileName); err != nil {
 		return err
 	}
-	r.isEncryptionPending, r.previousKey = false, nil
+	r.isEncryptionPending, r.previousKey, r.completionErr = false, nil, nil
 	return nil
 }
 
+var errRecordReplaced = errors.New("another process has replaced the record")
+
+// encryptRecord leaves a record that another process replaces meanwhile, which it can do only under the current key.
 func (r *recordStore) encryptRecord(name string) error {
-	contents, err := r.backend.Read(name)
-	switch {
-	case err != nil:
+	stored, err := r.backend.Read(name)
+	if err != nil {
 		return err
-	case !hasAgeHeader(contents):
-		return r.writeRecord(r.recordKey, name, contents)
-	case r.previousKey != nil:
-		if plaintext, err := decryptBytes(contents, r.previousKey); err == nil {
-			return r.writeRecord(r.recordKey, name, plaintext)
-		}
 	}
-	return nil
+	plaintext, isReadable := stored, !hasAgeHeader(stored)
+	if !isReadable && r.previousKey != nil {
+		plaintext, err = decryptBytes(stored, r.previousKey)
+		isReadable = err == nil
+	}
+	if !isReadable {
+		return nil
+	}
+	err = r.writeRecordIf(r.recordKey, name, plaintext, func() error {
+		current, err := r.backend.Read(name)
+		if err == nil && !bytes.Equal(current, stored) {
+			err = errRecordReplaced
+		}
+		return cmp.Or(r.checkProfile(), err)
+	})
+	if errors.Is(err, errRecordReplaced) {
+		return nil
+	}
+	return err
 }
 
 // listRecordNames returns the key file first.

@@ -8,5 +8,6 @@
 - **Fix.** Only a missing record counts as missing. An error after the replacement is `ErrEncryptionIncomplete`, also if the failed write itself has replaced the file. Opening tries to complete the encryption, and
   otherwise reads the remaining records as they are. The creation of a profile had the first mistake for `state.json`.
 - **Rejected.** Returning nil after the replacement would claim that no plaintext is left. A rollback needs the disk space whose lack caused the error.
+- **A bug in the first fix,** found by a new tester (a model). A phone then ran on the incomplete profile without a warning, and its lock made `block` fail. Opening now needs no lock, and `Start` warns.
 - **Cost.** While an encryption is pending, a plaintext record is accepted, as the completion always did.
-- **Test.** `TestRetryOfAnInterruptedEncryptionSurvivesEachStorageError` crashes at four points, and then fails each read and write of the retry, alone and in pairs.
+- **Test.** `TestRetryOfAnInterruptedEncryptionSurvivesEachStorageError` crashes at four points, and then fails each read and write of the retry, alone and in pairs. `TestIncompleteEncryptionWarnsAndPermitsOtherProcesses` covers the second bug.
