@@ -4,5 +4,5 @@
 - **Symptom.** The spines restarted 20 s after a group had lost its disks. The phones restored their bindings, but only 1 of 20 got a push after a kill.
 - **Cause.** A spine tells phones of a loss for 15 minutes, so that they send their tokens again. That deadline was only in its memory.
 - **Fix.** The snapshot holds the remaining seconds, in an optional field. The time for which the spine is down does not count.
-- **What remains.** A spine that loses its disk too tells no phone.
+  A spine that loses its disk [learns it from the group](forced-recovery-loses-push-tokens.md).
 - **Test.** `TestSubscriptionIsRestoredAlthoughTheSpinesRestartAfterADataLoss`.

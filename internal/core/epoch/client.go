@@ -22,6 +22,9 @@ const MaxLeadTime = 365 * 24 * time.Hour
 
 // Client is a lighthouse's side of the exchange.
 type Client struct {
+	// GetLossTime, if set, returns a time after the latest loss of data that the group knows of.
+	GetLossTime func(now clock.Time) clock.Time
+
 	network node.Network
 	links   map[topology.RouterID]*link
 	// answerDeadline is clock.Never before the first Advance.
@@ -46,7 +49,7 @@ func NewClient(network node.Network) *Client {
 	return &Client{network: network, links: map[topology.RouterID]*link{}, answerDeadline: clock.Never}
 }
 
-// RepeatAnnouncements must be called when the group's clock has stepped.
+// RepeatAnnouncements must be called when the group's clock has stepped, and after a forced recovery.
 func (c *Client) RepeatAnnouncements() {
 	for _, l := range c.links {
 		l.startTime = clock.Never
@@ -77,11 +80,18 @@ func (c *Client) Advance(now clock.Time, spines []topology.Router, history uint6
 		}
 		if now >= l.retryTime {
 			l.retryTime = now.Add(retryInterval)
-			sendEpoch(c.network, id, Epoch{history, c.GetClockTime(now, readTime())})
+			sendEpoch(c.network, id, Epoch{history, c.GetClockTime(now, readTime())}, c.getRecoverySeconds(now))
 		}
 		c.isAwaiting, next = true, min(next, l.retryTime)
 	}
 	return next
+}
+
+func (c *Client) getRecoverySeconds(now clock.Time) uint32 {
+	if c.GetLossTime == nil {
+		return 0
+	}
+	return countSeconds(now, c.GetLossTime(now).Add(timing.BindingRecoveryTime))
 }
 
 // HandleFrame returns false unless frame is the answer of a spine. readTime returns the group's wall time.

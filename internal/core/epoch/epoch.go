@@ -17,8 +17,12 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-// optionType is that of the optional field that holds an Epoch. It is a whole control frame.
+// optionType is that of the optional field that holds an Epoch. It starts a control frame.
 const optionType = codec.OptionBit | 0x3c
+
+// optionRecoverySeconds may follow it in an announcement. It holds the seconds until all awake phones have refreshed their bindings after the
+// group's latest loss, which may be a forced recovery.
+const optionRecoverySeconds = codec.OptionBit | 0x37
 
 // Epoch describes one history of a group.
 type Epoch struct {
@@ -33,8 +37,9 @@ func (e *Epoch) transcode(c *codec.Codec) {
 	codec.Uint32(c, &e.UnixTime)
 }
 
-func sendEpoch(network node.Network, neighbor topology.RouterID, epoch Epoch) bool {
-	return network.Send(neighbor, wire.ClassControl, clock.Never, codec.AppendOption(nil, optionType, codec.Append(nil, epoch.transcode)))
+func sendEpoch(network node.Network, neighbor topology.RouterID, epoch Epoch, recoverySeconds uint32) bool {
+	payload := codec.AppendOption(nil, optionType, codec.Append(nil, epoch.transcode))
+	return network.Send(neighbor, wire.ClassControl, clock.Never, codec.AppendUint32Option(payload, optionRecoverySeconds, recoverySeconds))
 }
 
 func parseEpoch(frame *node.Frame) (epoch Epoch, isValid bool) {
@@ -95,29 +100,37 @@ func (k *Keeper) HandleFrame(now clock.Time, network node.Network, frame *node.F
 			k.recoveryEndTime = now.Add(timing.BindingRecoveryTime)
 		}
 	}
+	if frame.From.Home == k.Home {
+		k.ExtendRecovery(now, codec.GetUint32Option(frame.Payload, optionRecoverySeconds))
+	}
 	epochs.current.mergeEpoch(now, announced)
 	k.groups[frame.From.Group] = epochs
-	sendEpoch(network, frame.From.ID, epochs.previous.getEpoch(now))
+	sendEpoch(network, frame.From.ID, epochs.previous.getEpoch(now), 0)
 	return true
 }
 
-// IsLossRecent reports whether a group of Home has started a new history within timing.BindingRecoveryTime.
+// IsLossRecent reports whether a group of Home has started a new history, or been recovered by force, within timing.BindingRecoveryTime.
 func (k *Keeper) IsLossRecent(now clock.Time) bool {
 	return k.recoveryEndTime != 0 && now < k.recoveryEndTime
 }
 
 // GetRecoverySeconds returns for how many more seconds IsLossRecent holds.
-func (k *Keeper) GetRecoverySeconds(now clock.Time) uint16 {
+func (k *Keeper) GetRecoverySeconds(now clock.Time) uint32 {
 	if !k.IsLossRecent(now) {
 		return 0
 	}
-	return uint16((k.recoveryEndTime.Sub(now) + time.Second - 1) / time.Second)
+	return countSeconds(now, k.recoveryEndTime)
 }
 
-// SetRecoverySeconds restores a result of GetRecoverySeconds. The time for which the spine was down does not count.
-func (k *Keeper) SetRecoverySeconds(now clock.Time, seconds uint16) {
+// countSeconds returns the seconds from now until end, rounded up, or zero if end has passed.
+func countSeconds(now, end clock.Time) uint32 {
+	return uint32((max(end, now).Sub(now) + time.Second - 1) / time.Second)
+}
+
+// ExtendRecovery makes IsLossRecent hold for seconds more, or for timing.BindingRecoveryTime if that is less.
+func (k *Keeper) ExtendRecovery(now clock.Time, seconds uint32) {
 	if seconds != 0 {
-		k.recoveryEndTime = now.Add(min(time.Duration(seconds)*time.Second, timing.BindingRecoveryTime))
+		k.recoveryEndTime = max(k.recoveryEndTime, now.Add(min(time.Duration(seconds)*time.Second, timing.BindingRecoveryTime)))
 	}
 }
 

@@ -86,7 +86,7 @@ func TestSilentSpineIsAwaitedBriefly(t *testing.T) {
 
 func FuzzHandleFrame(f *testing.F) {
 	link := &testLink{}
-	sendEpoch(link, spine.ID, Epoch{7, 1_800_000_000})
+	sendEpoch(link, spine.ID, Epoch{7, 1_800_000_000}, 0)
 	f.Add(link.payload)
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		link := &testLink{}

@@ -20,7 +20,7 @@ type snapshot struct {
 	Tombstones map[topology.GroupID][]byte         `cbor:"1,keyasint,omitempty"`
 	Epochs     map[topology.GroupID]epoch.Snapshot `cbor:"2,keyasint,omitempty"`
 	// RecoverySeconds is how long the spine must still tell phones of a group's loss of data.
-	RecoverySeconds uint16 `cbor:"3,keyasint,omitempty"`
+	RecoverySeconds uint32 `cbor:"3,keyasint,omitempty"`
 }
 
 // snapshotWriter schedules the snapshots. All times are multiples of an interval, so that neither they nor the file's
@@ -43,7 +43,7 @@ func (s *Spine) LoadSnapshot(now clock.Time, store node.SnapshotStore) {
 	}
 	s.tombstones.Import(saved.Tombstones)
 	s.epochs.Import(now, saved.Epochs)
-	s.epochs.SetRecoverySeconds(now, saved.RecoverySeconds)
+	s.epochs.ExtendRecovery(now, saved.RecoverySeconds)
 }
 
 // saveSnapshot returns when it must run again.

@@ -77,3 +77,19 @@ func TestLoginAfterAMoveAndALossOfDataStandsIfAllClocksOfTheSourceWereAhead(t *t
 	require.True(t, holder.IsOffline(), "the login is reverted")
 	requireRing(t, network, alice, successor)
 }
+
+func TestSubscriptionIsRestoredAlthoughTheSpinesLoseTheirDisksOneAtATimeAfterADataLoss(t *testing.T) {
+	t.Parallel()
+	network, alice, bob := startUncheckedPair(t)
+	require.NoError(t, bob.SetSubscription())
+	network.Run(10 * time.Second)
+	wipeGroupOf(network, bob)
+	refreshes := network.Drop(simnet.From(bob), isRegistration)
+	for _, spine := range network.GetLevel(topology.Spine) {
+		spine.WipeDisk()
+		restartOneAtATime(network, []*simnet.Router{spine})
+	}
+	refreshes.Remove()
+	network.Run(timing.BindingRecoveryTime)
+	requirePushAfterAKill(t, network, alice, bob)
+}

@@ -76,12 +76,39 @@ func scanSegment(data []byte, index uint64) (intactSize int, nextIndex uint64, e
 // hasLaterWrite reports whether damaged, which starts at the record at index, holds part of a later
 // write. That record was then synced, and the damage is not a torn write.
 func hasLaterWrite(damaged []byte, index uint64) bool {
-	for _, part := range bytes.Split(damaged, []byte(envelopeMagic))[1:] {
+	for _, part := range bytes.Split(skipFirstWrite(damaged, index), []byte(envelopeMagic))[1:] {
 		if len(part) > 8 && part[0] <= FormatVersion {
 			if writeIndex := binary.BigEndian.Uint64(part[1:]); writeIndex > index && writeIndex-index < uint64(len(damaged)) {
 				return true
 			}
 		}
+	}
+	return false
+}
+
+// skipFirstWrite returns damaged without the envelopes at its start that belong to the write of the record at index, as far as their
+// headers and lengths are intact. Members choose bytes of those records, which could pass for a later write.
+func skipFirstWrite(damaged []byte, index uint64) []byte {
+	for recordIndex := index; ; recordIndex++ {
+		size, prefixSize := binary.Uvarint(damaged)
+		envelope := damaged[max(prefixSize, 0):]
+		envelope = envelope[:min(size, uint64(len(envelope)))]
+		if len(envelope) < envelopeSize || string(envelope[magicOffset:formatVersionOffset]) != envelopeMagic ||
+			binary.BigEndian.Uint64(envelope[writeIndexOffset:]) > index || hasIntactPrefix(recordIndex, envelope) {
+			return damaged
+		}
+		damaged = damaged[prefixSize+len(envelope):]
+	}
+}
+
+// hasIntactPrefix reports whether the checksum of envelope fits only a part of it, so that its length is damaged.
+func hasIntactPrefix(index uint64, envelope []byte) bool {
+	checksum := computeChecksum(index, envelope[:envelopeSize])
+	for end := envelopeSize; end < len(envelope); end++ {
+		if checksum == binary.BigEndian.Uint32(envelope) {
+			return true
+		}
+		checksum = crc32.Update(checksum, checksumTable, envelope[end:end+1])
 	}
 	return false
 }

@@ -133,3 +133,20 @@ func TestLateRestorationReportsNoEarlierPendingRecordAsMissed(t *testing.T) {
 	g.run(time.Minute)
 	require.Equal(t, signaling.RecordClaimed, g.commitChange(0, buildChange(inbox.Miss, 1, 0)).State)
 }
+
+func TestGroupAnnouncesTheTimeOfItsForcedRecovery(t *testing.T) {
+	g := startTestGroup(t)
+	g.populate(0, 1)
+	g.run(time.Hour)
+	getLossAge := func(m *testMember) time.Duration {
+		return m.readClock().Sub(m.Replica.group.epochs.GetLossTime(m.readClock()))
+	}
+	require.Greater(t, getLossAge(g.members[0]), timing.BindingRecoveryTime)
+	pastLosses["forced recovery"](g)
+	g.run(time.Minute)
+	g.cutAllPower()
+	g.waitUntil(g.isServing)
+	for _, m := range g.members {
+		require.InDelta(t, time.Minute, getLossAge(m), float64(3*time.Second))
+	}
+}

@@ -80,11 +80,22 @@ func (h *lossHorizon) convertUnixTime(now clock.Time, unixTime uint32, latest cl
 
 // getHistoryStart returns a time after the start of the group's history, and after any loss by an earlier owner of slot.
 func (h *lossHorizon) getHistoryStart(now clock.Time, slot int) clock.Time {
-	start := h.joinTime
-	if !h.isFounder {
-		start = h.convertUnixTime(now, h.store.history.getUnixTime(), min(h.joinTime, h.continuityStart))
+	return max(h.getOwnHistoryStart(now), h.convertUnixTime(now, h.store.table.getSlotRecord(slot).lossTime, h.getAcquisitionTime(slot)))
+}
+
+func (h *lossHorizon) getOwnHistoryStart(now clock.Time) clock.Time {
+	if h.isFounder {
+		return h.joinTime
 	}
-	return max(start, h.convertUnixTime(now, h.store.table.getSlotRecord(slot).lossTime, h.getAcquisitionTime(slot)))
+	return h.convertUnixTime(now, h.store.history.getUnixTime(), min(h.joinTime, h.continuityStart))
+}
+
+// getKnownLoss returns a time after the group's latest forced recovery and its latest known loss of all disks, or distantPast.
+func (h *lossHorizon) getKnownLoss(now clock.Time) clock.Time {
+	if h.group.epochs.HasPreviousHistory() {
+		return max(h.getRecoveryTime(now), h.getOwnHistoryStart(now))
+	}
+	return h.getRecoveryTime(now)
 }
 
 // getRecoveryTime returns a time after the latest forced recovery, or distantPast.

@@ -148,11 +148,10 @@ func (m *mover) reviewMoves(now clock.Time) {
 			// The group may have lost its data, and with it the record of this release.
 			m.proposeSlotState(slot, move, slotReleased)
 		}
-		index := slices.IndexFunc(queries, func(query moveMessage) bool { return query.Move == move })
-		if index < 0 {
-			index, queries = len(queries), append(queries, moveMessage{Kind: moveQuery, Move: move})
+		queries = addQuery(queries, move, slot)
+		if returning, isReturning := m.ownership.findReturningMove(slot); isReturning {
+			queries = addQuery(queries, returning, slot)
 		}
-		queries[index].Slots.add(slot)
 	}
 	m.exports = slices.DeleteFunc(m.exports, func(export *slotExport) bool { return !m.isNextMove(export.move, &export.slots) })
 	if len(queries) == 0 {
@@ -165,6 +164,15 @@ func (m *mover) reviewMoves(now clock.Time) {
 			m.startExport(query.Move, &query.Slots)
 		}
 	}
+}
+
+func addQuery(queries []moveMessage, move topology.Move, slot int) []moveMessage {
+	index := slices.IndexFunc(queries, func(query moveMessage) bool { return query.Move == move })
+	if index < 0 {
+		index, queries = len(queries), append(queries, moveMessage{Kind: moveQuery, Move: move})
+	}
+	queries[index].Slots.add(slot)
+	return queries
 }
 
 // isNextMove reports whether move is the next one of each of slots.
@@ -211,10 +219,18 @@ func (m *mover) confirmMove(now clock.Time, query *moveMessage) {
 
 // handleConfirmation makes a source erase the slots. A source finishes after its target, so a target that
 // gets a confirmation has lost its data.
+//
+// A source keeps a slot that will return, until the first chunk of that move. If that move is confirmed instead, the source has been
+// restored from before both, and has the only copy.
 func (m *mover) handleConfirmation(now clock.Time, confirmation *moveMessage) {
 	for slot := range confirmation.Slots.iterateSlots() {
+		returning, isReturning := m.ownership.findReturningMove(slot)
 		switch move, _ := m.ownership.findNextMove(slot); {
+		case isReturning && returning == confirmation.Move:
+			m.acquireWithoutRows(now, slot, returning)
 		case move != confirmation.Move:
+		case isReturning:
+			m.proposeSlotState(slot, move, slotReleased)
 		case move.Source == m.ownership.view.Self.Group:
 			m.proposeSlotState(slot, move, slotErased)
 		default:

@@ -41,6 +41,7 @@ func (m *mover) importChunk(now clock.Time, chunk *moveMessage, body []byte, sou
 		return
 	}
 	if !m.mayImport(chunk) {
+		m.eraseReturningSlots(chunk)
 		m.confirmMove(now, chunk)
 		return
 	}
@@ -66,6 +67,16 @@ func (m *mover) importChunk(now clock.Time, chunk *moveMessage, body []byte, sou
 		return
 	}
 	m.receipts = append(m.receipts, receipt)
+}
+
+// eraseReturningSlots finishes the outgoing moves of the slots that chunk brings back. Its retransmission is then imported.
+func (m *mover) eraseReturningSlots(chunk *moveMessage) {
+	for slot := range chunk.Slots.iterateSlots() {
+		if returning, isReturning := m.ownership.findReturningMove(slot); isReturning && returning == chunk.Move {
+			outgoing, _ := m.ownership.findNextMove(slot)
+			m.proposeSlotState(slot, outgoing, slotErased)
+		}
+	}
 }
 
 func (m *mover) mayImport(chunk *moveMessage) bool {

@@ -89,6 +89,18 @@ func (o *ownership) findNextMove(slot int) (topology.Move, bool) {
 	return topology.Move{}, false
 }
 
+// findReturningMove returns the move that brings slot back from another group after its next move, if that is one from this group.
+func (o *ownership) findReturningMove(slot int) (topology.Move, bool) {
+	if outgoing, found := o.findNextMove(slot); found && outgoing.Target != o.view.Self.Group {
+		for move := range o.history.IterateMoves(slot) {
+			if move.Version > outgoing.Version && move.Target == o.view.Self.Group {
+				return move, move.HasSource()
+			}
+		}
+	}
+	return topology.Move{}, false
+}
+
 // hasFinished reports whether move is one of slot's, and this group has finished its part in it.
 func (o *ownership) hasFinished(slot int, move topology.Move) bool {
 	next, _ := o.findNextMove(slot)

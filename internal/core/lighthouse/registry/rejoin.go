@@ -182,6 +182,7 @@ func (j *rejoin) enterRecovery(now clock.Time, recoveryCount, unixTime uint32, i
 	j.wasIncluded = [memberCount]bool{}
 	j.demotion.cancelAll()
 	j.group.raiseVersionFloor()
+	j.group.epochs.RepeatAnnouncements()
 }
 
 func (j *rejoin) forgetBoot(peer *peer) { j.isIncluded[peer.memberIndex] = false }

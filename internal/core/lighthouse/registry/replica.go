@@ -85,7 +85,7 @@ func New(environment node.Environment, view *topology.View, storage Storage) (*R
 	r.rejoin = newRejoin(r.consensus, r.scheduler, r.demotion, r.usage, r.losses)
 	r.election = newElection(r.consensus, r.scheduler, r.rejoin)
 	r.lease = newLease(r.election)
-	group.appendOptions = r.appendFrameOptions
+	group.appendOptions, group.epochs.GetLossTime = r.appendFrameOptions, r.losses.getKnownLoss
 	return r, nil
 }
 
