@@ -8,4 +8,6 @@
 - **Options.** A new leader could push every phone with a recent unfetched record. That wakes all phones that are off again at each election, and sends the pushes that were over the budget, whose time a caller must not choose.
   A flag in the record would need two more commits for each push during an outage of the gateways.
 - **Cost.** A new notice, which an older member counts as malformed. It is sent only for slow pushes, and repeated about 250 times a second at most. If the notice of a push's end is lost, an election within 2 minutes can repeat that push.
+- **A leak in the first version.** It passed a pointer into a phone's request to a function value, which moved each request to the heap. The audit then found a claim's call ID beside the caller's handle, in about half of its runs.
+  `TestNoLocalVariableOfALighthousesCallPathMovesToTheHeap` now checks the compiler's escape analysis.
 - **Tests.** `TestPushOfAMissedCallOutlastsItsLeader`, `TestNextLeaderRepeatsNoPushThatHasEnded`.

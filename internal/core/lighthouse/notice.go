@@ -59,8 +59,8 @@ func (l *Lighthouse) sendUncommitted(now clock.Time, record *calls.UncommittedRe
 	l.broadcastNotice(now, &notice{kind: signaling.KindRecordNotice, uncommitted: *record})
 }
 
-func (l *Lighthouse) sendPushNotice(now clock.Time, id *identity.ID, lifetime time.Duration) {
-	l.broadcastNotice(now, &notice{kind: signaling.KindPushNotice, phone: *id, lifetimeSeconds: uint8(lifetime / time.Second)})
+func (l *Lighthouse) sendPushNotice(now clock.Time, id identity.ID, lifetime time.Duration) {
+	l.broadcastNotice(now, &notice{kind: signaling.KindPushNotice, phone: id, lifetimeSeconds: uint8(lifetime / time.Second)})
 }
 
 func (l *Lighthouse) handleNotice(now clock.Time, source []byte) bool {

@@ -110,16 +110,16 @@ func isUnknownToCallee(record inbox.Record) bool {
 }
 
 // NeedsPush implements push.Group.NeedsPush.
-func (l *Leader) NeedsPush(now clock.Time, id *identity.ID) bool {
-	if _, _, found := l.lookupCallee(now, getPrefix(id)); !found {
+func (l *Leader) NeedsPush(now clock.Time, id identity.ID) bool {
+	if _, _, found := l.lookupCallee(now, getPrefix(&id)); !found {
 		return false
 	}
-	for tracked := range l.attempts.IterateRecent(getPrefix(id)) {
-		if tracked.GetFirstFragment() != nil && l.lookupRecord(id, tracked.CallID).State == signaling.RecordNone {
+	for tracked := range l.attempts.IterateRecent(getPrefix(&id)) {
+		if tracked.GetFirstFragment() != nil && l.lookupRecord(&id, tracked.CallID).State == signaling.RecordNone {
 			return true
 		}
 	}
-	return slices.ContainsFunc(l.Replica.ListRecords(id), isUnknownToCallee)
+	return slices.ContainsFunc(l.Replica.ListRecords(&id), isUnknownToCallee)
 }
 
 // recordResponse suppresses the next push for an attempt that has reached its callee. It does nothing for nil. The timer runs until

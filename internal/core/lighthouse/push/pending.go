@@ -12,12 +12,13 @@ import (
 // A push outlasts its leader. Every member keeps the pushes that no gateway has accepted after timing.AdoptedPushAge, and the
 // next leader continues them. Only a request within the budget creates one, so a caller cannot use them to schedule a late wake.
 
-// Group connects a Client to the other members.
+// Group connects a Client to the other members. Its functions take id by value, because a pointer would move the whole request of
+// a phone to the heap, where its call ID and handle would outlast the call.
 type Group struct {
 	// SendNotice passes its arguments to HandleNotice at the other members.
-	SendNotice func(now clock.Time, id *identity.ID, lifetime time.Duration)
+	SendNotice func(now clock.Time, id identity.ID, lifetime time.Duration)
 	// NeedsPush reports whether id has a call that its phone may not know of.
-	NeedsPush func(now clock.Time, id *identity.ID) bool
+	NeedsPush func(now clock.Time, id identity.ID) bool
 }
 
 // pendingPush is a push that this member or another has requested, and that no gateway is known to have accepted.
@@ -91,7 +92,7 @@ func (c *Client) keepPending(id *identity.ID, expiryTime, dueTime clock.Time) *p
 func (c *Client) completePending(now clock.Time, id *identity.ID) {
 	if pending := c.pendingPushes.Get(*id); pending != nil {
 		if pending.isShared {
-			c.group.SendNotice(now, id, 0)
+			c.group.SendNotice(now, *id, 0)
 		}
 		c.removePending(pending)
 	}
@@ -113,7 +114,7 @@ func (c *Client) advancePending(now clock.Time) {
 			c.pendingTimers.Set(pending, pending.expiryTime)
 		case c.hasRequest(id):
 			c.sharePending(now, pending)
-		case c.group.NeedsPush(now, id):
+		case c.group.NeedsPush(now, *id):
 			c.resumeRequest(now, pending)
 		default:
 			c.completePending(now, id)
@@ -123,7 +124,7 @@ func (c *Client) advancePending(now clock.Time) {
 
 func (c *Client) sharePending(now clock.Time, pending *pendingPush) {
 	pending.isShared = true
-	c.group.SendNotice(now, &pending.id, pending.expiryTime.Sub(now))
+	c.group.SendNotice(now, pending.id, pending.expiryTime.Sub(now))
 	c.scheduleNotice(now, pending)
 }
 

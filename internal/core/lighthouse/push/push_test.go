@@ -37,8 +37,8 @@ func newFixture(t *testing.T, status protocol.Status) *fixture {
 	f.Client = NewClient(f.network.NewEnvironment(), func(*identity.ID) *protocol.SealedToken { return &token })
 	f.network.View.Push = &topology.PushView{Gateways: make([]netip.AddrPort, 2)}
 	f.SetGroup(Group{
-		SendNotice: func(clock.Time, *identity.ID, time.Duration) { f.noticeCount++ },
-		NeedsPush:  func(clock.Time, *identity.ID) bool { return true },
+		SendNotice: func(clock.Time, identity.ID, time.Duration) { f.noticeCount++ },
+		NeedsPush:  func(clock.Time, identity.ID) bool { return true },
 	})
 	f.SetServing(f.now, true)
 	f.Gateways.SetView(f.network.View)
