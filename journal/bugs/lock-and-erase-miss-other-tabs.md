@@ -7,6 +7,6 @@
   An erasure clears the screen first, tells all tabs and the service worker on a channel, and empties the store before it deletes the database.
 - **What failed.** A frozen tab blocks the deletion, and nothing can end it from outside. The records are gone by then, and the screen says what remains to do in place of reporting success.
 - **Bugs in the first fix,** found by a new tester (a model). A full disk failed the emptying, and so prevented the deletion. A stalled removal of the service worker left the push subscription, which is now ended first.
-  A locked tab did not notice that another had removed the password.
+  A locked tab did not notice that another had removed the password. The tester also read that a notification of a phone with a password had the caller's address in its data, which it no longer has.
 - **Cost.** A lock waits 1 s for the suspension, not 10 s. A phone that it closes awake gets its next push 1.5 s later.
 - **Tests.** `TestLockReachesEveryTab`, `TestErasureReachesEveryTabWithoutTheWebHost`, `TestErasureReachesAFrozenTab`, `TestErasureCompletesIfItsOtherStepsFail`.

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
+	"github.com/vanterra/mist/internal/testutil/pushtest"
 )
 
 // subscriptionScript replaces the browser's push service, which only its vendor can run, with the test's.
@@ -25,7 +26,8 @@ PushManager.prototype.subscribe = async ({ userVisibleOnly, applicationServerKey
 // handset is a browser with a touch screen that gets the gateway's push messages.
 type handset struct {
 	*browser
-	site string
+	site         string
+	subscription *pushtest.Subscription
 	// pushTime is when the first message since it was last set to nil was delivered.
 	pushTime atomic.Pointer[time.Time]
 }
@@ -36,7 +38,7 @@ func (n *network) startHandset(options ...chromedp.ExecAllocatorOption) *handset
 	require.NoError(n.tb, err)
 	key := base64.RawURLEncoding.EncodeToString(directory.Push.VAPIDKey)
 	subscription := n.pushService.Subscribe(key)
-	h := &handset{browser: n.startBrowser(bobFrequency, options...), site: string(n.site)}
+	h := &handset{browser: n.startBrowser(bobFrequency, options...), site: string(n.site), subscription: subscription}
 	encoded := object{"endpoint": subscription.Endpoint, "keys": object{"p256dh": subscription.PublicKey, "auth": subscription.AuthSecret}}
 	h.isHandset, h.startScripts = true, []string{formatScript(subscriptionScript, key, encoded)}
 	h.setPermission("notifications", "granted")
@@ -226,6 +228,16 @@ func TestLockedPageRingsWithoutNamingTheCaller(t *testing.T) {
 	bob.click("#settings")
 	bob.click("#lockSet")
 	bob.submitPasswords(password, password)
+	bob.waitFor("#lockNow")
+
+	// The operating system keeps a notification's data too.
+	evaluate[bool](bob.target, `Object.defineProperty(document, "hidden", { value: true, configurable: true }), navigator.serviceWorker.ready.then((ready) => Boolean(window.registration = ready))`)
+	alice.click(".dial")
+	bob.waitForNotifications("Incoming call: ")
+	require.NotContains(t, evaluate[string](bob.target, listNotificationsScript+`.then((shown) => JSON.stringify(shown.map(({ data }) => data)))`), "mist1")
+	evaluate[bool](bob.target, `delete document.hidden, navigator.serviceWorker.dispatchEvent(new MessageEvent("message", { data: { action: "decline", address: null } }))`)
+	alice.click("#close")
+
 	bob.click("#lockNow")
 	bob.waitFor("#password")
 
@@ -240,5 +252,25 @@ func TestLockedPageRingsWithoutNamingTheCaller(t *testing.T) {
 	requireAudioBothWays(alice, bob)
 	alice.click("#hangUp")
 	bob.waitFor(".badge")
-	require.Equal(t, []string{"Alice: Answered", "Alice: Missed"}, bob.listHistory())
+	require.Equal(t, []string{"Alice: Answered", "Alice: Missed", "Alice: Declined"}, bob.listHistory())
+}
+
+func TestPageRingsAfterTheSameSubscriptionIsIssuedAgain(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, networkOptions{})
+	device := n.startHandset()
+	alice, bob := n.joinPair(device.browser)
+	bob.hide()
+	bob.close()
+	device.subscription.IsGone.Store(true)
+	alice.click(".dial")
+	localphonetest.Receive(t, device.subscription.Refusals)
+	alice.click("#hangUp")
+	device.subscription.IsGone.Store(false)
+
+	bob = device.openPage(string(n.site))
+	bob.hide()
+	bob.close()
+	alice.click(".dial")
+	require.Eventually(t, func() bool { return device.pushTime.Load() != nil }, localphonetest.Timeout, pollInterval)
 }

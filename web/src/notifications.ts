@@ -8,8 +8,8 @@ export type NotificationTag = "call" | "missed" | "idle";
 /** What the user chose in the notification of a call. The service worker passes it to the pages. */
 export interface CallChoice {
   action: "answer" | "decline";
-  /** Empty for a withheld caller. */
-  address: string;
+  /** Empty for a withheld caller, and null if the notification names nobody. */
+  address: string | null;
 }
 
 /** TypeScript's declarations omit the options that only some browsers have. */
@@ -31,7 +31,8 @@ export class Notifications {
 
   async showIncomingCall(session: Session, caller: Peer): Promise<void> {
     const actions = (["answer", "decline"] as const).map((action) => ({ action, title: translate(action) }));
-    await this.#showCall(translate("call_incoming"), { body: describeCaller(session, caller), actions, data: caller.address });
+    const data = session.storage.hasPassphrase ? null : caller.address;
+    await this.#showCall(translate("call_incoming"), { body: describeCaller(session, caller), actions, data });
   }
 
   /** For a push whose cause is not known: the storage is locked, or the network is slow. */

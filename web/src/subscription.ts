@@ -1,4 +1,4 @@
-import type { Phone } from "@vanterra/mist";
+import { hasErrorCode, type Phone } from "@vanterra/mist";
 import type { Session } from "./session.ts";
 
 /** Gives the network a push subscription that is valid for its current key. The phone must be online. */
@@ -6,8 +6,13 @@ export async function updateSubscription(session: Session, phone: Phone, manager
   const applicationServerKey = await phone.getVAPIDKey();
   const current = await manager.getSubscription();
   const hasCurrentKey = String(new Uint8Array(current?.options.applicationServerKey ?? new ArrayBuffer(0))) === String(applicationServerKey);
-  if (!hasCurrentKey || phone.status.isSubscriptionGone) await current?.unsubscribe();
+  const isGone = phone.status.isSubscriptionGone;
+  if (!hasCurrentKey || isGone) await current?.unsubscribe();
   const subscription = (await manager.subscribe({ userVisibleOnly: true, applicationServerKey })).toJSON();
-  await phone.setPushSubscription(subscription);
+  // The SDK refuses an ended subscription once, also if the browser has just issued it again.
+  await phone.setPushSubscription(subscription).catch((error) => {
+    if (!hasErrorCode(error, "subscription_gone")) throw error;
+    return isGone ? phone.setPushSubscription(subscription) : updateSubscription(session, phone, manager);
+  });
   await session.changeData({ subscription });
 }

@@ -55,13 +55,19 @@ export class Profile {
    * Redeems an invitation code, with the global home for a new member. It needs no running phone, and the bootstrap file unless the
    * invitation has a portal link. It is safe to repeat.
    */
-  async enroll(invitationCode: string, timeoutMillis = 0): Promise<void> {
-    this.address = await this.#channel.request<string>("enroll", { text: invitationCode, timeoutMillis });
+  async enroll(invitationCode: string, timeoutMillis = 0, { region, unlistedOnly }: PhoneOptions = {}): Promise<void> {
+    this.address = await this.#channel.request<string>("enroll", { text: invitationCode, timeoutMillis, name: region, unlistedOnly });
   }
 
   /** Is `enroll` with the regional home that the code offers. The choice is permanent. */
-  async enrollInHome(invitationCode: string, timeoutMillis = 0): Promise<void> {
-    this.address = await this.#channel.request<string>("enroll", { text: invitationCode, timeoutMillis, isEnabled: true });
+  async enrollInHome(invitationCode: string, timeoutMillis = 0, { region, unlistedOnly }: PhoneOptions = {}): Promise<void> {
+    this.address = await this.#channel.request<string>("enroll", {
+      text: invitationCode,
+      timeoutMillis,
+      name: region,
+      unlistedOnly,
+      isEnabled: true,
+    });
   }
 
   /** Returns a request for the authority of a network that has no issuer. `homeRegion` asks for a regional home. */

@@ -77,6 +77,7 @@ func TestAmbiguousInviteesAreRefusedWithTheCause(t *testing.T) {
 		"note,name\ndriver, informant,\n":                      "line 2: this row has 3 columns",
 		"Volunteers,\nAmara,driver\nBob,\n":                    "line 2: this row has several columns",
 		"member,Amara\ninformant,Bob\n":                        "line 1: this row has several columns",
+		"Amara\n\"Bob,informant\nCarol\n":                      "line 2: a quoted cell",
 		"Volunteers\n\nAmara\nBob\n":                           `line 1: "Volunteers" may be a title`,
 		"Volunteers\nAmara\tdriver\nBob\tnurse\n":              "line 2: this row has several columns",
 		"informant\tAmara\nnurse\tBob\n":                       "line 1: this row has several columns",

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -22,7 +23,13 @@ func hasPacketKind(kind access.PacketKind) simnet.Filter {
 
 func TestPhonesKeepTheirPortalsWhileNoRegionReachesASpine(t *testing.T) {
 	t.Parallel()
-	network, caller, phones := startPopulation(t, simnet.Config{})
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { checkPortalsAreKeptDuringIsolation(t, seed) })
+	}
+}
+
+func checkPortalsAreKeptDuringIsolation(t *testing.T, seed uint64) {
+	network, caller, phones := startPopulation(t, simnet.Config{Seed: seed})
 	initiations, probes := network.Copy(hasPacketKind(access.PacketInitiation)), network.Copy(hasPacketKind(access.PacketProbe))
 	cut := network.Separate(simnet.ToNodes(network.GetLevel(topology.Relay)...), simnet.ToNodes(network.GetLevel(topology.Spine)...))
 	network.Run(30 * time.Second)

@@ -18,34 +18,36 @@ import (
 // TestBytesOnTheAir logs the figures in docs/performance.md, and fails if one grows by about a tenth.
 func TestBytesOnTheAir(t *testing.T) {
 	t.Parallel()
-	network, alice, bob := startPair(t)
-	// A short window now and then includes an unrelated keepalive, so measure judges the median of sampleCount windows.
-	measure := func(name string, byteLimit, sampleCount int, action func()) {
-		type sample struct{ packetCount, byteCount int }
-		samples := make([]sample, sampleCount)
-		for index := range samples {
-			alice.PacketCount, alice.ByteCount = 0, 0
-			action()
-			samples[index] = sample{alice.PacketCount, alice.ByteCount}
-			network.Run(timing.KeepaliveInterval)
-		}
-		slices.SortFunc(samples, func(a, b sample) int { return a.byteCount - b.byteCount })
-		median := samples[sampleCount/2]
-		t.Logf("%s: %d packets, %d bytes", name, median.packetCount, median.byteCount)
-		require.Positive(t, median.byteCount, name)
-		require.Less(t, median.byteCount, byteLimit, name)
+	var network *simnet.Network
+	var alice, bob *simnet.Phone
+	countBytes := func(action func()) int {
+		alice.ByteCount = 0
+		action()
+		return alice.ByteCount
 	}
-	measure("call", 2700, 7, func() {
-		call := network.Connect(alice, bob)
-		require.NoError(t, call.Hangup(phone.SideCaller))
-		network.Run(2 * timing.RedeliveryWindow)
-	})
-	// The window includes the keepalives that install the new attachments' leases.
-	measure("roam", 2500, 7, func() { alice.Roam(1); network.Run(timing.KeepaliveInterval / 4) })
-	measure("idle hour", 54_000, 1, func() { network.Run(time.Hour) })
+	// A short window now and then includes an unrelated keepalive, so it is measured in several networks.
+	checkMedian := func(name string, byteLimit int, byteCounts ...int) {
+		median := slices.Sorted(slices.Values(byteCounts))[len(byteCounts)/2]
+		t.Logf("%s: %d bytes", name, median)
+		require.Positive(t, median, name)
+		require.Less(t, median, byteLimit, name)
+	}
+	var callCounts, roamCounts []int
+	for seed := range uint64(7) {
+		network, alice, bob = startSeededPair(t, seed)
+		callCounts = append(callCounts, countBytes(func() {
+			require.NoError(t, network.Connect(alice, bob).Hangup(phone.SideCaller))
+			network.Run(2 * timing.RedeliveryWindow)
+		}))
+		// The window includes the keepalives that install the new attachments' leases.
+		roamCounts = append(roamCounts, countBytes(func() { alice.Roam(1); network.Run(timing.KeepaliveInterval / 4) }))
+	}
+	checkMedian("call", 2700, callCounts...)
+	checkMedian("roam", 2500, roamCounts...)
+	checkMedian("idle hour", 54_000, countBytes(func() { network.Run(time.Hour) }))
 	network.Conditions.NATTimeout = 2 * time.Minute
 	alice.Roam(1)
-	measure("idle hour behind a 120 s NAT", 36_300, 1, func() { network.Run(time.Hour) })
+	checkMedian("idle hour behind a 120 s NAT", 36_300, countBytes(func() { network.Run(time.Hour) }))
 }
 
 func TestBrowserOfferWithVideoFitsOnePacket(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/vanterra/mist/internal/lab/pushservice"
@@ -25,6 +26,9 @@ type Subscription struct {
 	Endpoint, PublicKey, AuthSecret string
 	// Messages delivers the plaintexts.
 	Messages chan string
+	// IsGone makes the service respond with 410. Refusals has a value after the first such response.
+	IsGone   atomic.Bool
+	Refusals chan struct{}
 
 	validator  *pushservice.Validator
 	privateKey *ecdh.PrivateKey
@@ -37,7 +41,7 @@ func Start(tb testing.TB) *Service {
 	s.Server = httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		status := s.deliverMessage(request)
 		writer.WriteHeader(status)
-		if status != http.StatusCreated {
+		if status != http.StatusCreated && status != http.StatusGone {
 			tb.Errorf("the push service responded with status %d to a request with the header %v", status, request.Header)
 		}
 	}))
@@ -54,6 +58,7 @@ func (s *Service) Subscribe(vapidKey string) *Subscription {
 	path, authSecret, encode := "/"+rand.Text(), []byte(rand.Text()[:16]), base64.RawURLEncoding.EncodeToString
 	subscription := &Subscription{
 		Endpoint: s.URL + path, PublicKey: encode(key.PublicKey().Bytes()), AuthSecret: encode(authSecret), Messages: make(chan string, 64),
+		Refusals:  make(chan struct{}, 1),
 		validator: &pushservice.Validator{Origin: s.URL, VAPIDKey: vapidKey}, privateKey: key, authSecret: authSecret,
 	}
 	s.subscriptions.Store(path, subscription)
@@ -65,6 +70,13 @@ func (s *Service) deliverMessage(request *http.Request) (status int) {
 	subscription, exists := value.(*Subscription)
 	if !exists {
 		return http.StatusNotFound
+	}
+	if subscription.IsGone.Load() {
+		select {
+		case subscription.Refusals <- struct{}{}:
+		default:
+		}
+		return http.StatusGone
 	}
 	body, status := subscription.validator.ReadMessage(request)
 	if status != http.StatusCreated {

@@ -84,6 +84,7 @@ export class Line {
   setChoice(choice: CallChoice): void {
     this.#choice = { ...choice, expiry: Date.now() + choiceLifetimeMillis };
     this.#applyChoice();
+    if (choice.address === null) this.#choice = undefined; // It must not apply to another caller.
   }
 
   dismiss(): void {
@@ -93,7 +94,7 @@ export class Line {
 
   #applyChoice(): void {
     const [call, choice] = [this.call, this.#choice];
-    if (call?.state !== "incoming" || call.peer.address !== choice?.address || Date.now() > choice.expiry) return;
+    if (call?.state !== "incoming" || !choice || call.peer.address !== (choice.address ?? call.peer.address) || Date.now() > choice.expiry) return;
     this.#choice = undefined;
     if (choice.action === "answer") call.answer();
     else call.hangUp();

@@ -60,7 +60,7 @@ async function handleClick({ action, notification }: NotificationEvent): Promise
   const pages = await listPages();
   if (action === "decline") {
     for (const page of pages) page.postMessage(choice);
-    await backgroundPhone.decline(choice.address);
+    if (choice.address !== null) await backgroundPhone.decline(choice.address);
     return;
   }
   // The choice is a message and not part of the URL, so that no link can switch the microphone on.

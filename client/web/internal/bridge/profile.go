@@ -86,11 +86,8 @@ func requestMembership(profile *mobile.Profile, p *parameters) (any, error) {
 
 // enroll accepts the offered home if p.IsEnabled is set, and results in the address.
 func enroll(profile *mobile.Profile, p *parameters) (any, error) {
-	redeemCode := profile.Enroll
-	if p.IsEnabled {
-		redeemCode = profile.EnrollInHome
-	}
-	err := redeemCode(p.Text, p.TimeoutMillis)
+	options := &mobile.PhoneOptions{Region: p.Name, UnlistedOnly: p.UnlistedOnly}
+	err := profile.EnrollWithOptions(p.Text, p.IsEnabled, options, p.TimeoutMillis)
 	return profile.GetAddress(), err
 }
 
