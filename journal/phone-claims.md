@@ -33,7 +33,7 @@ reservation of room, and a way to end the attempt for a caller that has ringback
 - Giving the record back as pending would let another process claim it, but a record's state would no longer only rise, on which moves and copies rely.
 - Forwarding RINGING_REFRESH without a grant would save up to 10 s, but gives a ringback to a caller whose attempt may never ring.
 
-A paused claim is a call that is not active, like an ended one, so it has no timer and takes no room. A phone that suspends with one asks the leader. If that shows the phone's own claim and a
+A paused claim is a call that is not active, like an ended one, so it has no timer and takes no room. Its record returns at the next fetch, which a suspension also causes. If that shows the phone's own claim and a
 silent caller, that caller may have a ringback. The phone therefore resumes the claim once more, and releases it only if the caller does not respond to RINGING_REFRESH.
 
 **Which wake may ring at its commit.** The first idea was a flag in the saved record, cleared at a takeover. A takeover that commits before the record is saved

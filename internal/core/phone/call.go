@@ -49,8 +49,8 @@ type call struct {
 	isRejectedBeforeRing bool
 	// mustRefuseClaim is set if the phone had no room for the call, or did not admit its caller, when its claim resumed.
 	mustRefuseClaim bool
-	// hasAskedCaller is set once handleClaimRecord has resumed the claim, which is then known to be committed.
-	hasAskedCaller bool
+	// isAskingCaller is set from the leader's report of a committed claim with a silent caller until that caller's next record.
+	isAskingCaller bool
 	// isWithheld is set at both sides of a call without caller ID.
 	isWithheld bool
 	// isAuxiliary is set by Attempt.IsAuxiliary and SetAuxiliary.

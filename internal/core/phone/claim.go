@@ -63,7 +63,7 @@ func (c *call) sendClaim(now clock.Time, via path) {
 	if usable == 0 {
 		return
 	}
-	if (c.hasCallerRingback() || c.hasAskedCaller) && !c.mustRefuseClaim {
+	if (c.hasCallerRingback() || c.isAskingCaller) && !c.mustRefuseClaim {
 		// The claim is committed, and the leader would drop its body, because the attempt is no longer live.
 		c.sendMessage(now, via, record{kind: recordRingingRefresh})
 		return

@@ -17,7 +17,7 @@ func (c *call) hasCallerRingback() bool { return c.session.noiseResponse == nil 
 
 // expireClaim follows the deadline of stateClaiming.
 func (c *call) expireClaim(now clock.Time) {
-	if expiryTime := c.attempt.Invite.getExpiryTime(); now < expiryTime {
+	if expiryTime := c.attempt.Invite.getExpiryTime(); now < expiryTime && !c.isAskingCaller {
 		c.enterState(stateClaimPaused, expiryTime)
 	} else {
 		c.abandonClaim(now)
@@ -53,22 +53,22 @@ func (c *call) handleClaiming(now clock.Time, via path, r *record) {
 	case c.mustRefuseClaim:
 		c.refuseClaim(now, true) // Only a committed claim has given the caller RINGING.
 	default:
+		c.isAskingCaller = false
 		c.deadline = min(c.attempt.Invite.getExpiryTime(), now.Add(timing.ClaimTimeout))
 	}
 }
 
 // handleClaimRecord processes the call's record in an inbox response. The leader sends a phone its own claim if the caller is silent, as one
-// with RINGING is. A phone that suspends cannot wait for that caller's next message, and so asks for one, once.
+// with RINGING is. The phone therefore asks that caller for a transmission, and releases the record if it gets no response.
 func (c *call) handleClaimRecord(now clock.Time, isOwnClaim bool) {
 	c.checkDeadline(now)
 	switch {
-	case !c.hasClaim():
-	case !isOwnClaim:
+	case !c.hasClaim() || isOwnClaim && c.state == stateClaiming:
+	case !isOwnClaim || c.isSuppressed:
 		c.abandonClaim(now)
-	case c.state == stateClaimPaused && c.phone.registration.state == StateSuspending:
-		mayAsk := !c.hasAskedCaller && !c.isSuppressed
-		c.hasAskedCaller = true
-		if !mayAsk || !c.resumeClaim(now) {
+	default:
+		c.isAskingCaller = true
+		if !c.resumeClaim(now) {
 			c.abandonClaim(now)
 		} else if c.mustRefuseClaim {
 			c.refuseClaim(now, true)

@@ -48,6 +48,14 @@ func TestPausedClaimRingsOnceForALateGrant(t *testing.T) {
 	require.Equal(t, []string{"ring"}, a.takeEvents())
 }
 
+func TestFetchedClaimIsReleasedIfItsCallerDoesNotRespond(t *testing.T) {
+	a := startPausedClaim(t)
+	a.deliver(a.request, a.newOwnRecord())
+	require.Equal(t, []recordKind{recordRingingRefresh}, a.takeRecordKinds(a.request, a.caller))
+	a.run(timing.ClaimTimeout)
+	a.requireReleased(recordGone)
+}
+
 func TestPausedClaimEndsIfItCannotRing(t *testing.T) {
 	for name, act := range map[string]func(*claimedAttempt){
 		"close": func(a *claimedAttempt) { a.phone.EndCalls(a.now, ReasonPowerOff) },
