@@ -32,6 +32,9 @@ Only the last was built. The figures of the others are estimates.
   It also drew a tag for each binding, so the relays refused the redirect of a phone that had registered since its previous one. In a simulated region of three portals, with a portal and a relay failing every 40 s, the two cost 6 of 2,400 rings, where registrations had lost none.
 - **A phone on a thin link registers after a silence that no portal reports.** A caller can cause that silence, and the only entry in a quiet relay would then name the callee's portal.
 
+- **A token that was never attached has a successor too.** A wake that drew a dead portal [registered twice](bugs/wake-at-lost-portal-shows-region.md). A redirect after any failed handshake would have given a quiet relay
+  the callee's portal after one lost packet, so the phone first retries a portal that nobody reports. With the roam's backoff that left it on one portal for 7 s, and the retries now come every 800 ms.
+
 ## Cost
 
 A relay looks up each downward frame's delivery IDs, in tables that are empty until a portal fails. A phone with a redirect repeats it every 7 minutes until its next registration. A replacement needs no public-key operation above the portal, no commit and no fence.

@@ -113,6 +113,8 @@ type attachment struct {
 	isRefreshDue, isFullSizeDue bool
 	// isCookiePending makes timer send the same initiation again.
 	isCookiePending bool
+	// isPortalClosed is set once a draining or full portal has refused a handshake.
+	isPortalClosed bool
 }
 
 // GetPortals returns the portals of the established attachments, and zero for a missing one.

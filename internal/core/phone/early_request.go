@@ -58,7 +58,7 @@ func (v *portalConnections) startEarlyRequest(now clock.Time) {
 		v.phone.host.config.Random.Fill(hello.Seed[:])
 		a := &v.attachments[index]
 		if v.openHandshake(now, index, hello) {
-			a.token = wire.NewToken(a.portal.ID, wire.UnknownBoot, hello.DeriveStatedSecret().DeriveDelivery())
+			a.reserveToken(hello.DeriveStatedSecret())
 		}
 	}
 	if v.getReserved() != 0 {
@@ -115,14 +115,22 @@ func (v *portalConnections) getReserved() (reserved attachmentSet) {
 	return reserved
 }
 
-// retryReservedHandshake repeats a first handshake that has timed out, and reports whether it did. It keeps the portal and the token,
-// so a lost packet costs no second registration.
+// retryReservedHandshake repeats a handshake that has timed out, and reports whether it did. It keeps the portal and the token,
+// so a lost packet costs an early request no second registration.
 func (v *portalConnections) retryReservedHandshake(now clock.Time, index int) bool {
 	a := &v.attachments[index]
-	if !v.getReserved().contains(index) || a.initiator.Hello.IsRetry && !v.mustRepeatEarlyRequest(index) || a.isRefused() {
+	if !v.getReserved().contains(index) || a.isRefused() {
 		return false
 	}
-	hello := access.Hello{Seed: a.initiator.Hello.Seed, IsRetry: true}
+	var hello access.Hello
+	isEarly := a.initiator.Hello.Timestamp != 0
+	if isEarly {
+		hello = access.Hello{Seed: a.initiator.Hello.Seed, IsRetry: true}
+	}
+	if isUrgent := isEarly && (!a.initiator.Hello.IsRetry || v.mustRepeatEarlyRequest(index)); !isUrgent && !v.shouldRetryReservedPortal(now, index) {
+		v.releaseReservedToken(now, index)
+		return false
+	}
 	v.trackAttachment(a.initiator.Packet.ID, false)
 	a.unansweredCount++
 	return v.createInitiator(now, a, hello)

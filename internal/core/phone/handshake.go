@@ -111,6 +111,9 @@ func (v *portalConnections) getHandshakeTimeout(a *attachment) time.Duration {
 	if v.isLoginAwaitingSecondPortal(a) {
 		return max(timing.WakeHandshakeTimeout, v.estimate.getRepairTimeout())
 	}
+	if v.isLastReservation(a) && a.unansweredCount > 1 {
+		return max(timing.ReservedHandshakeTimeout, v.estimate.getRepairTimeout())
+	}
 	return max(v.phone.host.drawInterval(schedule, a.unansweredCount), v.estimate.getRepairTimeout())
 }
 
@@ -184,7 +187,9 @@ func (v *portalConnections) handleCookie(now clock.Time, index int, packet *acce
 	v.revokeEarlyFrame(a)
 	isRepeated := a.initiator.Packet.Cookie != access.Cookie{} && packet.RetryAfter == 0
 	// A draining or full portal gives the longest delay. Another portal is tried at the timeout.
-	isClosed := packet.RetryAfter >= timing.ClosedRetryAfter && (a.unansweredCount <= maxClosedPortalCount || v.findAwaitedPortal(now, index) != nil)
+	isAwaited := v.findAwaitedPortal(now, index) != nil || v.isLastReservation(a)
+	a.isPortalClosed = packet.RetryAfter >= timing.ClosedRetryAfter
+	isClosed := a.isPortalClosed && (a.unansweredCount <= maxClosedPortalCount || isAwaited)
 	if a.isCookiePending || isRepeated || isClosed {
 		return
 	}
@@ -252,6 +257,9 @@ func (v *portalConnections) establishAttachment(now clock.Time, index int, sessi
 	}
 	if isNamed := v.confirmReservation(now, index, roundTripTime, isHonored, hasEarlyFrame); !isNamed && !v.adoptSuccessor(now, index) {
 		v.phone.registration.scheduleRequest(now.Add(v.getRequestDelay(index, roundTripTime)))
+		if v.phone.registration.expectsCalls() {
+			v.reserveSecondToken() // The request would not wait for a handshake with a third portal.
+		}
 	}
 	if v.outage != nil {
 		v.probeAttachment(now, index) // A handshake response does not say whether the portal is isolated.

@@ -106,7 +106,7 @@ func TestRequestThatNamesOnlyASilentPortalIsReplaced(t *testing.T) {
 	require.NoError(t, f.phone.ChangeNetwork(f.now, 1))
 	f.run(timing.RoamPortalWait)
 	first := f.takeRequest()
-	require.Zero(t, first.OtherToken)
+	require.NotEqual(t, bothAttachments, f.phone.registration.request.route.attachments)
 	// The binding now depends on firstPortal alone, so the phone keeps it however long it is silent.
 	committed := signaling.RegistrationReply{Status: signaling.StatusCommitted, Version: 2, Tenure: 1, Incarnation: first.Incarnation}
 	f.silentPortal = firstPortal

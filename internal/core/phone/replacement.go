@@ -46,9 +46,19 @@ func (v *portalConnections) replaceAttachment(now clock.Time, index int) {
 
 // isDependable reports whether the binding leads to the attachment at index, and its portal shows no sign of trouble.
 func (v *portalConnections) isDependable(index int) bool {
+	return v.isDelivering(index) && v.attachments[index].retireTimer == clock.Never
+}
+
+// isDelivering is isDependable, but also true during a drain.
+func (v *portalConnections) isDelivering(index int) bool {
 	a := &v.attachments[index]
-	return v.phone.registration.binding.attachments.contains(index) && a.unansweredCount < suspectCount &&
-		a.retireTimer == clock.Never && !a.isIsolated && !a.isPortalStalling
+	return v.phone.registration.binding.attachments.contains(index) && a.unansweredCount < suspectCount && !a.isIsolated && !a.isPortalStalling
+}
+
+// isSilent reports whether the portal at index has let a keepalive time out. On a slow link, overlapping exchanges also reach suspectCount.
+func (v *portalConnections) isSilent(now clock.Time, index int) bool {
+	a := &v.attachments[index]
+	return a.unansweredCount >= suspectCount && now.Sub(a.receiveTime) >= v.estimate.getRepairTimeout()
 }
 
 // isDelayed reports whether the attachment waits for its first handshake.

@@ -80,6 +80,7 @@ func (g *registration) prepareRequest(now clock.Time, transmissionCount uint8) b
 		}
 	}
 	r.route.attachments, r.startTime, r.transmissionCount = g.phone.visit.getEstablished(), now, transmissionCount
+	g.phone.visit.reserveSecondToken()
 	r.route.reserved = g.phone.visit.getReserved()
 	if err := g.sealRequest(r); err != nil {
 		// The directory holds an invalid group key. Another spine group or directory may not.

@@ -18,6 +18,9 @@ import (
 // maxRedirectTransmissions is the number of unanswered requests for a redirect after which the phone registers.
 const maxRedirectTransmissions = 5
 
+// maxReturnCountInDrain handshakes take at most 4 s of timing.DrainTimeout.
+const maxReturnCountInDrain = 3
+
 // succession is the state of one of a binding's two tokens since the loss of its attachment.
 type succession struct {
 	// delivery is that of the token, or zero if the next attachment needs a registration.
@@ -63,12 +66,12 @@ func (v *portalConnections) startSuccession(now clock.Time, index int) {
 		binding.successions = new([2]succession)
 	}
 	s := &binding.successions[index]
-	if binding.attachments.contains(index) && s.namedPortal == 0 {
+	if binding.getNamed().contains(index) && s.namedPortal == 0 {
 		s.delivery, s.secret, s.namedPortal = a.token.GetDelivery(), a.deliverySecret, a.portal.ID
 	}
 	s.returnDeadline, s.isRequesting = 0, false
 	// Calls can fill a thin link until a portal seems silent, and the relays' entry would then show the callee's portal.
-	if v.estimate.isThin() && a.unansweredCount >= suspectCount && !v.reportedLost.contains(index) {
+	if a.isEstablished && v.estimate.isThin() && a.unansweredCount >= suspectCount && !v.reportedLost.contains(index) {
 		s.delivery = 0
 	}
 	if v.isRedirected(1 - index) {
@@ -82,7 +85,11 @@ func (v *portalConnections) startSuccession(now clock.Time, index int) {
 // findAwaitedPortal returns the portal that the present handshake at index must use to keep the binding, or nil.
 func (v *portalConnections) findAwaitedPortal(now clock.Time, index int) *topology.PortalEntry {
 	s := v.findSuccession(index)
-	if s == nil || s.returnDeadline == 0 || now >= s.returnDeadline && v.attachments[index].unansweredCount > 1 || !v.isDependable(1-index) {
+	if s == nil || s.returnDeadline == 0 || now >= s.returnDeadline && v.attachments[index].unansweredCount > 1 || !v.isDelivering(1-index) {
+		return nil
+	}
+	// In a rolling restart, the other portal drains after this one has returned. Otherwise the phone must leave before that drain ends.
+	if v.attachments[1-index].retireTimer != clock.Never && v.attachments[index].unansweredCount > maxReturnCountInDrain {
 		return nil
 	}
 	portals := getPortals(v.phone.directory, v.region)
@@ -102,8 +109,8 @@ func (v *portalConnections) adoptSuccessor(now clock.Time, index int) bool {
 	}
 	isAway := a.portal.ID != s.namedPortal
 	// A phone that may be missing calls registers, because the leader then delivers them again.
-	mayMissCalls := !g.binding.attachments.contains(1-index) || v.attachments[1-index].unansweredCount >= suspectCount
-	if a.token.GetDelivery() != s.delivery || isAway && v.isRedirected(1-index) || mayMissCalls || g.request != nil || g.state != StateRegistered {
+	mayMissCalls := !g.binding.attachments.contains(1-index) || v.isSilent(now, 1-index)
+	if a.token.GetDelivery() != s.delivery || isAway && v.isRedirected(1-index) || mayMissCalls || g.request != nil && !g.request.isCommitted {
 		s.delivery = 0
 		return false
 	}

@@ -16,10 +16,15 @@ func (p *Portal) assignDelivery(now clock.Time, hello *access.Hello, isFresh boo
 		if hello.IsSuccessor {
 			secret = hello.DeriveStatedSecret()
 		}
-		if delivery := secret.DeriveDelivery(); p.attachments.findByDelivery(delivery) == nil {
-			return delivery
+		delivery := secret.DeriveDelivery()
+		switch earlier := p.attachments.findByDelivery(delivery); {
+		case earlier == nil:
+		case earlier.awaitsRedirect && earlier.isUnproven:
+			p.removeAttachment(earlier) // Its response may be lost. It has requested no redirect, whose grant a replay could receive.
+		default:
+			return p.attachments.drawDelivery()
 		}
-		return p.attachments.drawDelivery()
+		return delivery
 	}
 	delivery := hello.DeriveStatedSecret().DeriveDelivery()
 	if earlier := p.attachments.findByDelivery(delivery); earlier != nil {

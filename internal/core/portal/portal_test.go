@@ -423,12 +423,16 @@ func TestPortalUsesAStatedDeliveryIDOnlyIfItIsFree(t *testing.T) {
 	hello := access.Hello{Seed: crypt.LayerKey{1}, IsSuccessor: true, IsRetry: true}
 	delivery := access.DeliverySecret(hello.Seed).DeriveDelivery()
 	f := newFixture(t)
-	for _, isFree := range []bool{true, false} {
+	// The second handshake replaces the first, which the phone has not used.
+	for index, isFree := range []bool{true, true, false} {
 		initiator, err := access.NewInitiatorWithHello(f.staticKey.Public, hello, f.random)
 		require.NoError(t, err)
-		_, response, isAuthentic := initiator.Finish(new(f.exchange(phoneEndpoint, initiator.Packet.Append(nil))))
+		session, response, isAuthentic := initiator.Finish(new(f.exchange(phoneEndpoint, initiator.Packet.Append(nil))))
 		require.True(t, isAuthentic)
 		require.Equal(t, isFree, response.Token.GetDelivery() == delivery)
+		if index == 1 {
+			f.sendRequest(&testPhone{session, response}, &access.Request{Kind: access.MessageKeepalive})
+		}
 	}
 	require.Equal(t, 2, f.GetAttachmentCount())
 }

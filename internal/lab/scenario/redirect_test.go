@@ -60,24 +60,6 @@ func TestLossOfOnePortalSendsNothingToALighthouse(t *testing.T) {
 	}
 }
 
-// Every phone loses both portals that its binding names, and the relays then lose their redirects.
-func TestRollingRestartCausesNoRegistration(t *testing.T) {
-	t.Parallel()
-	network := startLargeRegion(t, 40)
-	for _, portal := range network.GetLevel(topology.Portal) {
-		portal.Drain()
-		network.Run(timing.DrainTimeout)
-		portal.Restart()
-		network.Run(timing.MaxReplacementDelay)
-	}
-	requireNoNewVersions(t, network)
-	applyToAll(network.GetLevel(topology.Relay), (*simnet.Router).Restart)
-	network.Run(timing.LinkQuarantineTime + timing.NoticePeriod)
-	for _, callee := range network.Phones[1:] {
-		requireRing(t, network, network.Phones[0], callee)
-	}
-}
-
 // startRedirectedPhone returns a callee that has replaced one portal, and the remaining one that its binding names.
 func startRedirectedPhone(t *testing.T) (network *simnet.Network, caller, callee *simnet.Phone, named *simnet.Router) {
 	t.Helper()

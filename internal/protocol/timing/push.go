@@ -16,6 +16,8 @@ const (
 	EarlyInviteDelay = CommitNoticeDelay + 100*time.Millisecond
 	// WakeHandshakeTimeout is the least time after which a waking phone replaces the first of its two handshakes.
 	WakeHandshakeTimeout = 250 * time.Millisecond
+	// ReservedHandshakeTimeout is the least timeout of a repeated handshake with a portal that a request names, once the other has answered.
+	ReservedHandshakeTimeout = 800 * time.Millisecond
 	// WakeRefreshDelay follows the refresh that confirms a provisional invite on a long path, if that has a receipt. The wake has used up
 	// the time in which a repetition could still make an awake callee ring within 2 s, and a sleeping one needs none.
 	WakeRefreshDelay = 2 * AgeStep
