@@ -119,6 +119,7 @@ func (v *portalConnections) reportOutage(now clock.Time) {
 		return
 	}
 	v.startOutage(now)
+	v.endSuccessionsInOutage()
 	v.phone.emitEvent(Event{Kind: EventUnreachable})
 	config := &v.phone.host.config
 	if config.DriverSelectsRegion || now.Sub(v.outage.startTime) < timing.IsolationTimeout {

@@ -82,6 +82,16 @@ func (v *portalConnections) startSuccession(now clock.Time, index int) {
 	}
 }
 
+// endSuccessionsInOutage makes a phone that no portal answers register with its next attachment, even if the other portal answers first. It may
+// have missed calls, or every notice of a takeover.
+func (v *portalConnections) endSuccessionsInOutage() {
+	for index := range v.attachments {
+		if s := v.findSuccession(index); s != nil && !v.attachments[index].isEstablished && v.getAnswering() == 0 {
+			s.delivery = 0
+		}
+	}
+}
+
 // findAwaitedPortal returns the portal that the present handshake at index must use to keep the binding, or nil.
 func (v *portalConnections) findAwaitedPortal(now clock.Time, index int) *topology.PortalEntry {
 	s := v.findSuccession(index)

@@ -179,3 +179,17 @@ func TestLostHandshakesOfAWakeCauseNoRedirect(t *testing.T) {
 		}
 	}
 }
+
+// The notices of a takeover end after 90 s, so only a registration tells the device of it.
+func TestPhoneRegistersAfterAnOutageWhicheverPortalAnswersFirst(t *testing.T) {
+	t.Parallel()
+	network := startRegion(t, 4, 1, func(*simnet.Phone) {})
+	p := network.Phones[0]
+	outage, lostResponses := network.Drop(simnet.To(p)), network.Drop(simnet.To(p), isHandshakeResponse)
+	p.AddDevice().Login()
+	network.Run(200 * time.Second)
+	outage.Remove()
+	network.WaitUntil(p.IsCallable)
+	lostResponses.Remove()
+	require.True(t, network.RunUntil(p.IsOffline, 30*time.Second))
+}
