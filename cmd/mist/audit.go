@@ -74,6 +74,7 @@ The exit code is 1 on a finding, and 2 on bad usage or input, or if no router is
 	command.Flags().StringVar(&secretsPath, "secrets", "", "read the phones' secrets from `FILE`")
 	command.Flags().IntVar(&options.SampleSize, "sample", 0, "examine `N` random routers of each level (default: all)")
 	command.Flags().BoolVar(&options.PlaceCalls, "calls", true, "place calls and search for their traces 10 s later")
+	command.Flags().BoolVar(&options.ComparesWakes, "wakes", true, "also call sleeping phones on slow and cellular links")
 	command.Flags().BoolVar(&options.UsesUnlistedPortals, "unlisted", false, "place those calls through unlisted portals")
 	command.Flags().BoolVar(&options.UsesRedirects, "redirects", false, "place those calls between phones that have replaced a portal")
 	command.MarkFlagsMutuallyExclusive("unlisted", "redirects")

@@ -177,7 +177,7 @@ func (l loadTest) runOnce(t *testing.T) time.Duration {
 		assert.GreaterOrEqual(t, phase.WorstWindowRingSuccess, minRingSuccess, "%+v", phase.Misses)
 	}
 	if l.isAudited {
-		n.requireCleanAudit("--sample", "12")
+		n.requireCleanAudit("--sample", "12", "--wakes=false")
 	}
 	return elapsed
 }

@@ -29,6 +29,8 @@ type Options struct {
 	// PlaceCalls makes the audit enroll phones, call and wake them, and search for what that leaves. It takes
 	// about 2 minutes.
 	PlaceCalls bool
+	// ComparesWakes adds the comparison of phones that wake on slow and cellular links with idle ones. It takes 2 more minutes.
+	ComparesWakes bool
 	// UsesUnlistedPortals attaches those phones to unlisted portals.
 	UsesUnlistedPortals bool
 	// UsesRedirects makes each of them replace one portal before the calls.
@@ -117,6 +119,11 @@ func (a *auditor) checkOwnPhones(ctx context.Context, options Options, issuer *a
 		return err
 	}
 	a.checkHomes(ctx, options, issuer, targets, lighthouses)
+	if options.ComparesWakes {
+		a.checkWakes(ctx, options, issuer, targets)
+	} else {
+		a.result.Omissions = append(a.result.Omissions, "wakes on slow and cellular links: repeat the audit with --wakes")
+	}
 	a.checkRecordErasure(ctx, records)
 	return ctx.Err()
 }

@@ -70,6 +70,15 @@
 // finding of portals, since they list the phones of a burst of registrations. Any integer below 2²⁴ counts as a row
 // index, if its value has 16 to 120 bytes.
 //
+// # Wakes on slow and cellular links
+//
+// Unless --wakes=false is given, the audit logs in groups of 64 phones over UDP. Five groups have the linkConditions in wakeConditions. If the network
+// has an issuer, a sixth runs the SDK, and its callees start with a membership that is due for renewal. A random half of each group sleeps, is called, and
+// stays awake. Later all sleep, and that half is called and sleeps again. Ten seconds after each round, the audit dumps up to six portals.
+//
+// It compares the callees with the other half, in each group and in all together, on the number of copies of their addresses, keys, tokens and attachment
+// IDs, and on every byte within 252 of a copy. A value, or a bound on a value, that divides them beyond wakeSignificance is a finding of state of callees.
+//
 // # Homes
 //
 // If a region has a home, the audit places 72 calls there: a third each from regional to global members, from global to regional

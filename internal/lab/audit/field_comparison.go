@@ -64,8 +64,7 @@ func (c fieldComparison) findDivisions(className string, isMarked func(*testPhon
 		for offset := range len(fieldValues{}) {
 			for value := range 256 {
 				markedCount, otherCount := countHolders(marked, offset, value), countHolders(others, offset, value)
-				chance := math.Exp(computeLogBinomial(len(marked), markedCount) + computeLogBinomial(len(others), otherCount) -
-					computeLogBinomial(len(phones), markedCount+otherCount))
+				chance := computeDivisionChance(markedCount, len(marked), otherCount, len(others))
 				if chance < leastChance {
 					leastChance, text = chance, fmt.Sprintf("the value %d at offset %+d from %s, for %d of %d %s and %d of %d others",
 						value, offset-contextRadius, anchor.name, markedCount, len(marked), className, otherCount, len(others))
@@ -84,6 +83,13 @@ func countHolders(phones []*fieldValues, offset, value int) (count int) {
 		count += int(values[offset][value/64] >> (value % 64) & 1)
 	}
 	return count
+}
+
+// computeDivisionChance returns the probability that a property which is independent of a phone's class has firstCount holders among
+// firstTotal phones of one class, and secondCount among secondTotal of the other.
+func computeDivisionChance(firstCount, firstTotal, secondCount, secondTotal int) float64 {
+	return math.Exp(computeLogBinomial(firstTotal, firstCount) + computeLogBinomial(secondTotal, secondCount) -
+		computeLogBinomial(firstTotal+secondTotal, firstCount+secondCount))
 }
 
 // computeLogBinomial returns the logarithm of the number of ways to choose chosenCount of totalCount.

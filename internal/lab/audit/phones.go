@@ -70,6 +70,8 @@ type testPhone struct {
 	peer  *testPhone
 	delay time.Duration
 
+	link accessLink
+
 	host    *phone.Host
 	core    phone.Phone
 	sockets *sockets
@@ -168,7 +170,7 @@ func (s *testPhones) addPhone(ctx context.Context, issuer *authority.Authority, 
 		}
 	})
 	p.host = phone.NewHost(phone.HostConfig{
-		Directory: directory, ObserveLayer: p.recordBytes, Random: crypt.NewRandom(), ReadWallClock: time.Now,
+		Directory: directory, ObserveLayer: p.recordBytes, Random: crypt.NewRandom(), ReadWallClock: p.link.readWallClock,
 		SendPacket: func(_ *phone.Phone, portal *topology.PortalEntry, _ wire.Class, packet []byte) {
 			p.recordBytes(packet)
 			p.recordFirstPacket(packet)
@@ -178,8 +180,9 @@ func (s *testPhones) addPhone(ctx context.Context, issuer *authority.Authority, 
 			if len(packet) >= access.MaxPacketSize {
 				p.hasSentFullSizePacket.Store(true)
 			}
-			p.sockets.sendPacket(portal, packet, p.delay)
-			s.lastPacketTime = max(s.lastPacketTime, clock.Now().Add(p.delay))
+			delay := p.delay + p.link.recordTransmission(clock.Now())
+			p.sockets.sendPacket(portal, packet, delay)
+			s.lastPacketTime = max(s.lastPacketTime, clock.Now().Add(delay))
 		},
 	})
 	p.core.Initialize(p.host, phone.Config{PrivateKey: key, Certificate: certificate, Device: mathrand.Uint64() | 1})
@@ -364,7 +367,7 @@ func (s *testPhones) deliverPackets(ctx context.Context, handleTick func() (isDo
 }
 
 func (s *testPhones) deliverPacket(packet receivedPacket) {
-	if p := packet.phone; !p.isSilent {
+	if p := packet.phone; !p.isSilent && p.link.recordArrival(clock.Now(), packet.data) {
 		s.lastPacketTime = max(s.lastPacketTime, clock.Now())
 		p.core.HandlePacket(clock.Now(), slices.Clone(packet.data))
 		p.recordBytes(packet.data)

@@ -33,26 +33,29 @@ func (p *patterns) addPushSecrets(tokens []string, network *topologyfile.Network
 	}
 }
 
-// suspendPhones returns once phones are suspended, or logged out if the network has no push gateway. The endpoints of
-// their random subscriptions are on none of its push services, so a gateway contacts nobody when they are called.
-func (s *testPhones) suspendPhones(ctx context.Context, phones []*testPhone, directory *topology.Directory) error {
-	key, err := ecdh.P256().GenerateKey(rand.Reader)
-	if err != nil {
-		return err
+// startSuspension suspends the phone, or logs it out if the network has no push gateway. The endpoint of
+// its random subscription is on none of the network's push services, so a gateway contacts nobody when it is called.
+func (p *testPhone) startSuspension(directory *topology.Directory) error {
+	if directory.Push == nil {
+		return p.core.Logout(clock.Now())
 	}
-	if directory.Push != nil {
-		directory.Push.Services = []string{unusedService} // Only the audit's phones have this copy.
-	}
-	for _, p := range phones {
+	directory.Push.Services = []string{unusedService} // Only the audit's phones have this copy.
+	if p.subscription.Endpoint == "" {
+		key, err := ecdh.P256().GenerateKey(rand.Reader)
+		if err != nil {
+			return err
+		}
 		p.subscription = push.Subscription{
 			Endpoint: unusedService + "/" + rand.Text(), PublicKey: [65]byte(key.PublicKey().Bytes()), AuthSecret: [16]byte(generateRandomBytes(16)),
 		}
-		if directory.Push == nil {
-			err = p.core.Logout(clock.Now())
-		} else {
-			err = p.core.Suspend(clock.Now(), p.subscription)
-		}
-		if err != nil {
+	}
+	return p.core.Suspend(clock.Now(), p.subscription)
+}
+
+// suspendPhones returns once the startSuspension of each of phones has completed.
+func (s *testPhones) suspendPhones(ctx context.Context, phones []*testPhone, directory *topology.Directory) error {
+	for _, p := range phones {
+		if err := p.startSuspension(directory); err != nil {
 			return err
 		}
 	}

@@ -96,7 +96,7 @@ func (c *controller) auditRouters(ctx context.Context) (err error) {
 		return err
 	}
 	c.printProgress("auditing the routers")
-	options := audit.Options{Cluster: c.getLocalManifest(), Secrets: c.collectSecrets(), SampleSize: c.options.AuditSampleSize, PlaceCalls: !c.isHost()}
+	options := audit.Options{Cluster: c.getLocalManifest(), Secrets: c.collectSecrets(), SampleSize: c.options.AuditSampleSize, PlaceCalls: !c.isHost(), ComparesWakes: true}
 	c.result.Audit, err = audit.Run(ctx, options)
 	if err != nil {
 		return fmt.Errorf("audit: %w", err)
