@@ -252,7 +252,7 @@ func TestLockedPageRingsWithoutNamingTheCaller(t *testing.T) {
 	requireAudioBothWays(alice, bob)
 	alice.click("#hangUp")
 	bob.waitFor(".badge")
-	require.Equal(t, []string{"Alice: Answered", "Alice: Missed", "Alice: Declined"}, bob.listHistory())
+	require.ElementsMatch(t, []string{"Alice: Answered", "Alice: Missed", "Alice: Declined"}, bob.listHistory()) // A report has only the minute of its call.
 }
 
 func TestPageRingsAfterTheSameSubscriptionIsIssuedAgain(t *testing.T) {
