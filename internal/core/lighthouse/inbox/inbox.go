@@ -11,10 +11,12 @@ import (
 )
 
 const (
-	// MaxRecordCount bounds the records of KindCall in an inbox, and those of KindEnd that have low priority.
+	// MaxRecordCount bounds the records of KindCall in an inbox that no process has claimed, and those of KindEnd that have low priority.
 	MaxRecordCount = 16
 	// endRecordFactor multiplies that limit for all records of KindEnd, so that a gateway's outage loses the end of none of its calls.
 	endRecordFactor = 64
+	// claimFactor multiplies it for the claimed records. Their calls ring, so a burst of them must not count as dropped or evict a missed call.
+	claimFactor = 8
 	// maxRetainedCount bounds the retained IDs of an inbox, which then accepts no new call ID.
 	maxRetainedCount = 24 << 10
 	// maxLowPriorityCount replaces it for a change of low priority. It exceeds the attempts that admission passes to one callee
@@ -111,9 +113,12 @@ func (b *inbox) applyChange(change *LoggedChange) {
 		b.acknowledgeDrops(change)
 	case recordIndex >= 0:
 		record := &b.records[recordIndex]
+		previousClass := record.getClass()
 		record.State, record.Nonce = change.getNextState(record.State, record.Nonce)
 		if record.State == signaling.RecordAcknowledged {
 			b.removeRecord(recordIndex)
+		} else if class := record.getClass(); class != previousClass {
+			b.enforceLimit(class, int(change.RecordLimit))
 		}
 	default:
 		b.applyWithoutRecord(change)
@@ -165,18 +170,41 @@ func (b *inbox) applyWithoutRecord(change *LoggedChange) {
 		record := change.Record
 		record.Sequence, record.State, record.Nonce, record.Body = b.lastSequence, state, nonce, bytes.Clone(record.Body)
 		b.records = append(b.records, record)
-		b.enforceLimit(record.Kind, int(change.RecordLimit))
+		b.enforceLimit(record.getClass(), int(change.RecordLimit))
 	}
 }
 
-// enforceLimit evicts one record if those of kind exceed their limits: the oldest of low priority, or else the oldest after the first
+// recordClass is a set of records that have a limit of their own.
+type recordClass uint8
+
+const (
+	classUnclaimed recordClass = iota
+	classClaimed
+	classEnd
+)
+
+func (r *Record) getClass() recordClass {
+	switch {
+	case r.Kind == KindEnd:
+		return classEnd
+	case r.Nonce != 0:
+		return classClaimed
+	default:
+		return classUnclaimed
+	}
+}
+
+// enforceLimit evicts one record if those of class exceed their limits: the oldest of low priority, or else the oldest after the first
 // half of recordLimit. Callers are anonymous, so several can take any share of an inbox. To displace another's record, they must
 // call both before and after it.
-func (b *inbox) enforceLimit(kind Kind, recordLimit int) {
+func (b *inbox) enforceLimit(class recordClass, recordLimit int) {
+	if class == classClaimed {
+		recordLimit *= claimFactor
+	}
 	count, lowPriorityCount, victimIndex := 0, 0, -1
 	for index := range b.records {
 		record := &b.records[index]
-		if record.Kind != kind {
+		if record.getClass() != class {
 			continue
 		}
 		if lowPriorityCount == 0 && (record.IsLowPriority || count == recordLimit/2) {
@@ -188,7 +216,7 @@ func (b *inbox) enforceLimit(kind Kind, recordLimit int) {
 		}
 	}
 	totalLimit := recordLimit
-	if kind == KindEnd {
+	if class == classEnd {
 		totalLimit *= endRecordFactor
 	}
 	if count > totalLimit || lowPriorityCount > recordLimit {
@@ -214,7 +242,7 @@ func (b *inbox) transcode(c *codec.Codec) {
 	c.Array(b.identity[:])
 	codec.Uint32(c, &b.lastSequence)
 	codec.Uint32(c, &b.droppedCount)
-	const maxCount = (1 + endRecordFactor) * MaxRecordCount
+	const maxCount = (1 + claimFactor + endRecordFactor) * MaxRecordCount
 	transcodeList(c, &b.records, maxCount, func(index int) {
 		record := &b.records[index]
 		codec.Uint32(c, &record.Sequence)
