@@ -7,6 +7,7 @@ package checker
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -59,7 +60,7 @@ func New(symbols *history.Symbols) *Checker {
 		rollCall: rollCall{
 			failures: make(map[history.Identity][]rollCallFailure), reached: make(map[history.Identity]bool), refusals: make(map[history.Identity]*replay.Call),
 		},
-		reports: reports{inboxes: make(map[history.Identity]*inbox), latest: make(map[uint64]reportTimes)},
+		reports: reports{inboxes: make(map[history.Identity]*inbox), latest: make(map[uint64]reportTimes), refusalTime: math.MinInt64},
 	}
 }
 
@@ -81,9 +82,9 @@ func (c *Checker) Observe(event *history.Event) {
 	c.observeReports(event)
 	switch event.Kind {
 	case history.KindFault:
-		action := c.symbols.GetNote(event.Note).Name
-		c.faults.observeFault(event, action)
-		c.state.ApplyCut(event, action)
+		note := c.symbols.GetNote(event.Note)
+		c.faults.observeFault(event, &note)
+		c.state.ApplyCut(event, note.Name)
 	case history.KindShard:
 		c.AssumeClockSkew(event.Shard, c.symbols.GetNote(event.Note).ClockSkew)
 	case history.KindPhase:

@@ -11,12 +11,17 @@ import (
 )
 
 const (
-	// fetchTimeout is the time after an acknowledgment in which a running phone must have fetched its records.
-	fetchTimeout = 30 * time.Second
+	// FetchTimeout is the time after an acknowledgment in which a running phone must have fetched its records.
+	FetchTimeout = 30 * time.Second
 	// leaderChangeTime covers an election, and the time for which the new leader treats every attempt as live.
 	leaderChangeTime = 15 * time.Second
-	// maxPushLag bounds the time from a lighthouse's request for a push until the push service has accepted it.
-	maxPushLag = 5 * time.Second
+	// usualPushLag bounds the time from a lighthouse's request for a push until the push service has accepted it, unless the gateways are
+	// overloaded or down.
+	usualPushLag = 5 * time.Second
+	// awakeFetchPeriod is the time in which a phone that stays awake refreshes its binding, and fetches the records that this shows.
+	awakeFetchPeriod = timing.BindingRefreshInterval + timing.MaxKeepaliveInterval + FetchTimeout
+	// maxReceiptDelay exceeds the time after which a caller without a receipt ends its attempt as unavailable, on the slowest path.
+	maxReceiptDelay = 25 * time.Second
 )
 
 // reports is the state of the rules on call reports.
@@ -25,16 +30,18 @@ type reports struct {
 	inboxes map[history.Identity]*inbox
 	// latest has the calls that have been reported.
 	latest map[uint64]reportTimes
-	// fetches holds, in time order, the acknowledgments of those identities in the last fetchTimeout.
+	// fetches holds, in time order, the acknowledgments of those identities in the last FetchTimeout.
 	fetches []history.Event
 	due     []dueReport
+	// refusalTime is that of the latest outcome with the reason overload, or math.MinInt64.
+	refusalTime time.Duration
 }
 
 // inbox holds the latest times of an identity's events, each math.MinInt64 before the first.
 type inbox struct {
 	// fetchTime is the start of the latest fetch that must have returned all earlier records.
-	fetchTime                       time.Duration
-	exitTime, suspendTime, dropTime time.Duration
+	fetchTime                                 time.Duration
+	wakeTime, exitTime, suspendTime, dropTime time.Duration
 	// droppedCount is the sum of the counts of reports_dropped.
 	droppedCount int
 }
@@ -42,7 +49,7 @@ type inbox struct {
 // reportTimes holds the times of a call's latest report, and of its first report_ack or replay.Never.
 type reportTimes struct{ report, acknowledgment time.Duration }
 
-// dueReport is a push, a ringback or the outcome callee_busy. It proves that the lighthouses have a record, which any fetch from time onward returns.
+// dueReport is a push, a ringback, or an outcome of observeOutcome. It proves that the lighthouses have a record, which any fetch from time onward returns.
 type dueReport struct {
 	callee   history.Identity
 	evidence history.Event
@@ -51,7 +58,7 @@ type dueReport struct {
 
 func (r *reports) getInbox(identity history.Identity) *inbox {
 	if r.inboxes[identity] == nil {
-		r.inboxes[identity] = &inbox{math.MinInt64, math.MinInt64, math.MinInt64, math.MinInt64, 0}
+		r.inboxes[identity] = &inbox{math.MinInt64, math.MinInt64, math.MinInt64, math.MinInt64, math.MinInt64, 0}
 	}
 	return r.inboxes[identity]
 }
@@ -64,7 +71,7 @@ func (c *Checker) requireReport(callee history.Identity, evidence history.Event,
 // observeReports must see event before the state does.
 func (c *Checker) observeReports(event *history.Event) {
 	r := &c.reports
-	for ; len(r.fetches) > 0 && event.Time-r.fetches[0].Time > fetchTimeout; r.fetches = r.fetches[1:] {
+	for ; len(r.fetches) > 0 && event.Time-r.fetches[0].Time > FetchTimeout; r.fetches = r.fetches[1:] {
 		c.completeFetch(&r.fetches[0])
 	}
 	switch event.Kind {
@@ -89,6 +96,10 @@ func (c *Checker) observeReports(event *history.Event) {
 		if r.inboxes[event.Identity] != nil {
 			r.fetches = append(r.fetches, *event)
 		}
+	case history.KindWake:
+		if box := r.inboxes[event.Identity]; box != nil {
+			box.wakeTime = event.Time
+		}
 	case history.KindSuspend, history.KindKilled, history.KindPowerOff, history.KindWakeAbandoned:
 		if box := r.inboxes[event.Identity]; box != nil {
 			c.observeExit(box, event)
@@ -99,13 +110,23 @@ func (c *Checker) observeReports(event *history.Event) {
 
 // observeExit relies on the order of a suspension: it completes a fetch, and commits the application's acknowledgments.
 func (c *Checker) observeExit(box *inbox, event *history.Event) {
+	c.completeAwakePeriod(box, event.Identity)
 	box.exitTime = event.Time
 	if event.Kind != history.KindSuspend {
 		return
 	}
 	box.suspendTime = event.Time
-	if !c.faults.hasEventBetween(event.Time-leaderChangeTime, event.Time) {
+	if !c.faults.mayHaveChangedLeader(event.Time-leaderChangeTime, event.Time) {
 		box.fetchTime = event.Time
+	}
+}
+
+// completeAwakePeriod counts the fetch of a phone that has been awake for the last awakeFetchPeriod, with at most one router down.
+func (c *Checker) completeAwakePeriod(box *inbox, identity history.Identity) {
+	start, id := c.lastTime-awakeFetchPeriod, c.state.GetCurrentPhoneID(identity)
+	if max(box.wakeTime, box.exitTime) < start && c.state.IsAvailable(id, start) && !c.state.GetPhone(id).IsAsleep() &&
+		c.faults.activeRouterCount <= 1 && !c.faults.hasEventBetween(start-leaderChangeTime, c.lastTime) {
+		box.fetchTime = max(box.fetchTime, start)
 	}
 }
 
@@ -113,7 +134,7 @@ func (c *Checker) observeExit(box *inbox, event *history.Event) {
 func (c *Checker) completeFetch(acknowledgment *history.Event) {
 	box, start := c.reports.inboxes[acknowledgment.Identity], acknowledgment.Time
 	if box.exitTime < start && c.state.IsAvailable(replay.PhoneID{Identity: acknowledgment.Identity, Incarnation: acknowledgment.Incarnation}, start) &&
-		!c.faults.hasEventBetween(start-leaderChangeTime, start+fetchTimeout) {
+		!c.faults.hasEventBetween(start-leaderChangeTime, start+FetchTimeout) {
 		box.fetchTime = max(box.fetchTime, start)
 	}
 }
@@ -142,9 +163,25 @@ func (c *Checker) observeReport(event *history.Event) {
 // observeOutcome relies on the commit that precedes a callee's BUSY. A phone that calls itself gets that result without the network.
 func (c *Checker) observeOutcome(event *history.Event) {
 	call := c.state.FindCall(event.Call)
-	if event.Reason == history.ReasonCalleeBusy && call != nil && call.Has(replay.Start) && !call.Has(replay.Ring) && call.Callee != call.Phones[history.Caller].Identity {
+	switch {
+	case event.Reason == history.ReasonOverload:
+		c.reports.refusalTime = event.Time
+	case call == nil || !call.Has(replay.Start) || call.Has(replay.Ring) || call.Callee == call.Phones[history.Caller].Identity:
+	case event.Reason == history.ReasonCalleeBusy:
 		c.requireReport(call.Callee, *event, event.Time)
+	case event.Reason == history.ReasonTimeout && c.hasHadReceipt(call, event.Time):
+		c.requireReport(call.Callee, *event, event.Time+timing.MaxFrameLifetime+timing.AttemptRetention)
 	}
+}
+
+// hasHadReceipt reports whether the leader of a registered callee has confirmed call, which times out at outcomeTime. Otherwise
+// the caller would have reported unavailable, unless a fault or an overload has kept its portals from responding.
+func (c *Checker) hasHadReceipt(call *replay.Call, outcomeTime time.Duration) bool {
+	caller, start := call.Phones[history.Caller], call.Times[replay.Start]
+	transmissionTime := max(start, c.state.GetBinding(caller.Identity).AckTime) // A caller holds its attempt while it registers.
+	return outcomeTime-transmissionTime >= maxReceiptDelay && c.state.IsUndisturbed(caller, start) &&
+		c.state.IsAvailable(c.state.GetCurrentPhoneID(call.Callee), start-2*c.maxSkew) &&
+		!c.faults.wasActiveSince(start-leaderChangeTime) && c.reports.refusalTime < start-leaderChangeTime
 }
 
 // checkRingAfterReport covers a report that says unconfirmed. checkCall covers one that says missed.
@@ -180,31 +217,39 @@ func (c *Checker) hasStartedByRequest(push *history.Event, call *replay.Call) bo
 	return call.Times[replay.Start]-c.getSkew(call.Shards[replay.Start], push.Shard) <= push.Time-push.Delay
 }
 
-// isSettled reports whether call has rung, has been reported, or needs no report.
+// isSettled reports whether call has rung, has been reported, or needs no report yet.
 func (c *Checker) isSettled(call *replay.Call, due *dueReport) bool {
 	start := call.Times[replay.Start] - 2*c.maxSkew
 	if call.Has(replay.Ring) || call.Has(replay.Missed) || call.Reason == history.ReasonDeclined || call.Reason == history.ReasonCrossed ||
 		c.isWaived(due.callee, start) {
 		return true
 	}
-	// A push does not wait for the commit. If the leader fails in between, only a caller that still waits creates the record.
-	return due.evidence.Kind == history.KindPush &&
-		c.faults.hasEventBetween(max(start-timing.ReadLease, min(call.Times[replay.Outcome], c.lastTime)-leaderChangeTime), due.time+timing.ReadLease)
+	// A push does not wait for the commit. If the leader fails in between and the caller leaves, the record is committed later.
+	faultStart := max(start-timing.ReadLease, min(call.Times[replay.Outcome], c.lastTime)-leaderChangeTime)
+	return due.evidence.Kind == history.KindPush && c.reports.inboxes[due.callee].fetchTime < c.faults.getCommitTime(start, faultStart, due.time+timing.ReadLease)
 }
 
 // isPushOf reports whether push may belong to call. A push names no attempt, and the history lists only those that still wait.
-func (c *Checker) isPushOf(push *history.Event, call *replay.Call) bool {
-	return c.hasStartedByRequest(push, call) && min(call.Times[replay.Ring], call.Times[replay.Missed]) >= push.Time-push.Delay-maxPushLag
+func (c *Checker) isPushOf(push *history.Event, call *replay.Call, maxLag time.Duration) bool {
+	return c.hasStartedByRequest(push, call) && min(call.Times[replay.Ring], call.Times[replay.Missed]) >= push.Time-push.Delay-maxLag
 }
 
-// haveCrossed reports whether reverse, an attempt of the callee of call, was to its caller while an invite of call could arrive.
-func (c *Checker) haveCrossed(call, reverse *replay.Call) bool {
-	return reverse != call && reverse.Callee == call.Phones[history.Caller].Identity && c.mayPrecedeAcross(call, replay.Start, reverse, replay.Outcome) &&
-		reverse.Times[replay.Start]-maxRingDelay <= call.Times[replay.Outcome]
+// getMaxPushLag returns how long before its acceptance the push of due may have been requested. A slow gateway can deliver the push
+// of an earlier attempt to one that never reached its leader. Only an attempt that lasts until its timeout without a fault excludes that.
+func (c *Checker) getMaxPushLag(due *dueReport) time.Duration {
+	if slices.ContainsFunc(c.listAttempts(due), func(call *replay.Call) bool {
+		return call.Reason == history.ReasonTimeout && !c.faults.hasEventBetween(due.time-timing.PushLifetime, call.Times[replay.Outcome])
+	}) {
+		return usualPushLag
+	}
+	return timing.PushLifetime
 }
 
 // finishReports checks RuleLostCall.
 func (c *Checker) finishReports() {
+	for identity, box := range c.reports.inboxes {
+		c.completeAwakePeriod(box, identity)
+	}
 	unsettled := slices.DeleteFunc(c.reports.due, func(due dueReport) bool {
 		calls := c.listAttempts(&due)
 		return c.reports.inboxes[due.callee].fetchTime < due.time || len(calls) == 0 ||
@@ -213,11 +258,8 @@ func (c *Checker) finishReports() {
 	if len(unsettled) == 0 {
 		return
 	}
-	shownCalls, ringbacks := make(map[history.Identity][]*replay.Call), make(map[history.Identity][]*replay.Call)
+	shownCalls := make(map[history.Identity][]*replay.Call)
 	for call := range c.state.IterateCalls() {
-		if caller := call.Phones[history.Caller].Identity; call.Has(replay.Ringback) {
-			ringbacks[caller] = append(ringbacks[caller], call)
-		}
 		if call.Has(replay.Start) && (call.Has(replay.Ring) || call.Has(replay.Missed)) {
 			shownCalls[call.Callee] = append(shownCalls[call.Callee], call)
 		}
@@ -226,12 +268,13 @@ func (c *Checker) finishReports() {
 	for _, due := range unsettled {
 		call, evidence := c.listAttempts(&due)[0], []history.Event{}
 		if due.evidence.Kind == history.KindPush {
-			if slices.ContainsFunc(shownCalls[due.callee], func(other *replay.Call) bool { return c.isPushOf(&due.evidence, other) }) {
+			maxLag := c.getMaxPushLag(&due)
+			if slices.ContainsFunc(shownCalls[due.callee], func(other *replay.Call) bool { return c.isPushOf(&due.evidence, other, maxLag) }) {
 				continue
 			}
 			evidence = append(evidence, due.evidence)
 		}
-		if isJudged[call] || slices.ContainsFunc(ringbacks[due.callee], func(reverse *replay.Call) bool { return c.haveCrossed(call, reverse) }) {
+		if isJudged[call] {
 			continue
 		}
 		box, calls := c.reports.inboxes[due.callee], c.listAttempts(&due)

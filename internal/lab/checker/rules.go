@@ -40,7 +40,7 @@ var (
 	RuleLateRing = defineRule("P3", "late-ring",
 		"an attempt rang more than "+maxRingDelay.String()+" after its outcome")
 	RuleLostCall = defineRule("P3", "lost-call",
-		"an attempt had a push, a ringback or callee_busy, and neither rang nor was reported after the callee's next fetch")
+		"an attempt had a push, a ringback, callee_busy or a long timeout, and neither rang nor was reported after the callee's next fetch")
 	RuleRepeatedEvent = defineRule("P3", "repeated-event",
 		"a call has a second call_start, ringback, callee_connected or call_end of one side, or a report in the same process or after its committed acknowledgment")
 	RuleWrongCallee = defineRule("P3", "wrong-callee",

@@ -48,9 +48,11 @@ type Call struct {
 	// EndReasons holds, by phone.Side, the reason of the side's EventCallEnd.
 	EndReasons [2]phone.Reason
 
-	id                phone.CallID
-	options           CallOptions
-	hasRingback       bool
+	id          phone.CallID
+	options     CallOptions
+	hasRingback bool
+	// hasLostMember is set if a process of the callee's group has ended before the attempt had a record.
+	hasLostMember     bool
 	isCalleeConnected bool
 	hasEnded          [2]bool
 	// descriptions holds, by side, the descriptions that it has sent.

@@ -122,6 +122,7 @@ type Network struct {
 	observers  []Observer
 	symbols    history.Symbols
 	history    []history.Event
+	pushes     []recordedPush
 	violations []Violation
 	// stoppedCounts holds the counters of the router processes that have ended.
 	stoppedCounts map[string]int

@@ -120,6 +120,9 @@ func (r *Router) stop(keptUnsyncedCount int) {
 	if r.Level == topology.Portal && r.powered {
 		r.network.closeStreams(r)
 	}
+	if r.Level == topology.Lighthouse {
+		r.network.recordMemoryLoss(r)
+	}
 	r.process.addCounts(r.network.stoppedCounts)
 	r.process, r.disk, r.diskError = nil, r.disk.Clone(keptUnsyncedCount), nil
 	r.stopProcess()

@@ -96,6 +96,7 @@ func (p *Phone) acceptPush() {
 		p.network.Logf(p, "push lost")
 		return
 	}
+	p.recordPush()
 	p.network.Schedule(p.PushDelay, p.deliverPush)
 	if p.DuplicatePushDelay != 0 {
 		p.network.Schedule(p.PushDelay+p.DuplicatePushDelay, p.deliverPush)

@@ -96,6 +96,7 @@ func (n *Network) Finish() []Violation {
 	for _, p := range n.Phones {
 		p.HandleEvent, p.ScreenCaller, p.IgnoresPush, p.PushDelay, p.PushLossCount, p.DefersAcknowledgments = nil, nil, true, 0, 0, false
 	}
+	healTime := n.now
 	n.Heal()
 	for _, p := range n.Phones {
 		p.AcknowledgeCalls()
@@ -104,10 +105,12 @@ func (n *Network) Finish() []Violation {
 	n.recordNote(history.KindPhase, history.PhaseDrain)
 	if n.awaitRecovery() {
 		n.runRollCall()
+		n.awaitFetches()
 	}
 	for _, observer := range n.observers {
 		observer.Finish()
 	}
+	n.attributePushes(healTime)
 	promises := checker.New(&n.symbols)
 	for index := range n.history {
 		promises.Observe(&n.history[index])

@@ -34,6 +34,8 @@
 //     queues overflow, relays shed new work, and phones suspend whenever they are idle.
 //   - interrupted-call: An answered attempt does not connect, although its only faults are a move of slots and one gap in the access
 //     link of a phone: up to 60 s at the callee, or 6 s at the caller. One seed in 16 is such a scenario, with gaps of 1 to 130 s.
+//   - unpushed-attempt: A sleeping callee has neither rung nor reported an attempt in the time that its push may take. One seed in 32
+//     redials a popular callee, fails a leader that has a pending push or an uncommitted record, or loses the end of a call.
 //   - router-failed, oversized-packet, panic: A router stops without a disk fault, a datagram exceeds 1,200 bytes, or
 //     a core panics or loops.
 //
@@ -48,7 +50,8 @@
 //
 // One seed in 4 has one or two regional homes, and cuts of up to 3 minutes.
 //
-// lost-call applies to every attempt whose record any replica has committed. When the faults end, the run starts the
+// lost-call applies to every attempt whose record any replica has committed. It also applies to one that has had a receipt and a push,
+// unless a member of its group has stopped before the commit, or the faults have lasted 5 minutes. When the faults end, the run starts the
 // devices of each identity that has records and no online phone.
 //
 // # Failover

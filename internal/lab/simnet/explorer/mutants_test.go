@@ -122,6 +122,14 @@ var recordMutants = []mutant{
 		"repeated-report", insert("incoming", "ReceiveRecord", "if a := t.Find(response.CallID); a != nil && a.state == StateReported { return a }"),
 		[]string{checker.RuleRepeatedEvent.Name},
 	},
+	{
+		"shared-push-budget", insert("push", "Request", `if t := c.targets.Get(*id); t != nil && !isUrgent && now < t.urgentBudget.getPermitTime(protocol.OrdinaryBurstSize) {
+			return t.urgentBudget.getPermitTime(protocol.OrdinaryBurstSize)
+		}`), []string{explorer.RuleUnpushedAttempt},
+	},
+	{"pending-push", insert("push", "keepPending", "return nil"), []string{explorer.RuleUnpushedAttempt}},
+	{"swept-record", insert("inbox", "HasErasedID", "return len(s.erasures.batches[id.GetSlot()%SweepStepCount]) > 0"), lostCallRules},
+	{"repeated-end", insert("calls", "updateEndRepetition", "return"), []string{explorer.RuleStrandedParty}},
 	{"new-device", insert("phone", "continuesAcknowledgedBinding", "return true"), earlyRingRules},
 	{"displaced-device", insert("phone", "continuesAcknowledgedBinding", "return g.acknowledgedVersion != 0"), earlyRingRules},
 	{
@@ -196,6 +204,12 @@ var scenarioMutants = []mutant{
 	},
 	{"TestAttemptThatArrivedOnALinkFromBeforeAStopDoesNotRing", withoutQuarantine(insert("link", "GetConfirmationTime", "return c.now")), staleInvitePatterns},
 	{"TestMemberThatHasMissedARingDoesNotReportItsAttempt", insert("inbox", "HasErasedID", "return false"), []string{oracle.RuleRecordRegression}},
+	{
+		"TestHangupThatMeetsTheReleaseOfASlotIsStored",
+		insert("calls", "answerFinalMessage", "if waiting := l.requests.byKey.Get(requestKey{*id, signaling.KindInCall, record.CallID}); waiting != nil { l.SendReceipt(now, waiting.receipt) }"),
+		[]string{"the callee stays connected"},
+	},
+	{"TestCancelThatMeetsTheReleaseOfASlotIsStored", insert("calls", "HandleReferredRecord", "return"), []string{"the answered call has not ended"}},
 	{"TestFormerHolderDoesNotRingAfterALossOfAllDisks", insert("tombstone", "RecordDisplacement", "return"), []string{oracle.RuleDisplacedRing}},
 
 	// A provisional invite has no deadline at the phone, so the oracle must still catch the ring that it would permit.

@@ -147,6 +147,9 @@ func NewScenario(seed uint64) *Scenario {
 	if seed%gapScenarioPeriod == gapSeed {
 		return newGapScenario(seed)
 	}
+	if seed%deliveryScenarioPeriod == deliverySeed {
+		return newDeliveryScenario(seed)
+	}
 	r := newRandom(seed)
 	s := &Scenario{Parameters: Parameters{
 		Seed: seed,

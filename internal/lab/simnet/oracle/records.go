@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/checker"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -231,17 +232,9 @@ func (o *Oracle) checkLostCalls(member *simnet.Identity) {
 	lost := slices.DeleteFunc(slices.Clone(o.network.Calls), func(call *simnet.Call) bool {
 		record := o.getCallRecord(call)
 		return call.Callee != member || !record.isCommitted || call.HasRung() || call.IsReported() || isStored[call.GetID()] ||
-			call.MayBeScreenedOut || record.hasLostData() || o.mayHaveCrossed(call)
+			call.MayBeScreenedOut || record.hasLostData() || call.Reason == phone.ReasonCrossed
 	})
 	if droppedCount := member.DroppedReportCount + int(leader.GetReplica().GetDroppedCount(&member.ID)); len(lost) > droppedCount {
 		o.network.AddViolation(checker.RuleLostCall.Name, "%v had committed records, and neither rang nor were reported; %s has %d counted as dropped", lost, member.Name, droppedCount)
 	}
-}
-
-// mayHaveCrossed reports whether the callee had a ringback for its own call to the caller, and an invite of call was alive during that attempt.
-func (o *Oracle) mayHaveCrossed(call *simnet.Call) bool {
-	return slices.ContainsFunc(o.network.Calls, func(other *simnet.Call) bool {
-		return other != call && other.HasRingback() && other.Caller.Identity == call.Callee && other.Callee == call.Caller.Identity &&
-			other.StartTime <= call.OutcomeTime+timing.MaxFrameLifetime && call.StartTime <= other.OutcomeTime
-	})
 }
