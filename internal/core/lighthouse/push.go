@@ -22,7 +22,11 @@ func (l *Lighthouse) HandlePushReply(now clock.Time, datagram []byte) {
 	}
 }
 
+// getPushToken returns nil for a displaced device that a loss of data has restored, which must not learn of calls.
 func (l *Lighthouse) getPushToken(id *identity.ID) *protocol.SealedToken {
 	binding, _ := l.replica.Lookup(id)
+	if l.replica.HasLostDisplacement(id, &binding) {
+		return nil
+	}
 	return binding.PushToken
 }
