@@ -56,26 +56,21 @@ func (a *Authority) recoverIssuer(view *topology.View) (findings []string, err e
 			issuer.KeyGeneration, issuer.OldestKeyGeneration))
 	}
 	if view.Self.Home == topology.GlobalHome {
-		findings = append(findings, adoptIssuerSettings(issuer, view.Issuer)...)
+		findings = append(findings, adoptIssuerSettings(issuer, view)...)
 	}
 	return findings, nil
 }
 
-// adoptIssuerSettings describes the settings in which view, which is nil without an issuer, differs from issuer.
-func adoptIssuerSettings(issuer *topologyfile.Issuer, view *topology.IssuerView) (findings []string) {
-	if view == nil {
-		issuer.View, issuer.HasRoster = nil, false
-		return nil
+// adoptIssuerSettings describes the settings in which view, which is that of a global lighthouse, differs from issuer.
+func adoptIssuerSettings(issuer *topologyfile.Issuer, view *topology.View) (findings []string) {
+	if view.Issuer != nil && (issuer.View == nil || issuer.View.Address != view.Issuer.Address) {
+		findings = append(findings, fmt.Sprintf("[issuer] needs address = %q", view.Issuer.Address))
 	}
-	if issuer.View == nil || issuer.View.Address != view.Address {
-		findings = append(findings, fmt.Sprintf("[issuer] needs address = %q", view.Address))
-	}
-	if view.HasRoster != nil && *view.HasRoster != issuer.HasRoster {
-		issuer.HasRoster = *view.HasRoster
+	if view.IssuerHasRoster != nil && *view.IssuerHasRoster != issuer.HasRoster {
+		issuer.HasRoster = *view.IssuerHasRoster
 		findings = append(findings, fmt.Sprintf("[issuer] needs roster = %t", issuer.HasRoster))
 	}
-	issuer.View = new(*view)
-	issuer.View.HasRoster = nil
+	issuer.View, issuer.HasRoster = view.Issuer, issuer.HasRoster && view.Issuer != nil
 	return findings
 }
 

@@ -36,8 +36,7 @@ func (n *Network) GetView(node *Node) *topology.View {
 		switch {
 		case n.Issuer.View == nil:
 		case node.Home == topology.GlobalHome:
-			view.Issuer = new(*n.Issuer.View)
-			view.Issuer.HasRoster = new(n.Issuer.HasRoster)
+			view.Issuer, view.IssuerHasRoster = n.Issuer.View, new(n.Issuer.HasRoster)
 		default:
 			view.IssuerKeys = n.Issuer.View.SigningKeys
 		}

@@ -26,8 +26,6 @@ type IssuerView struct {
 	ChannelKey [16]byte       `cbor:"2,keyasint,omitempty"`
 	// SigningKeys holds the trusted generations, oldest first. They sign only membership certificates.
 	SigningKeys [][ed25519.PublicKeySize]byte `cbor:"3,keyasint,omitempty"`
-	// HasRoster is the issuer's setting, for the recovery of the authority. It is nil in a view of an earlier release.
-	HasRoster *bool `cbor:"4,keyasint,omitempty" json:"-"`
 }
 
 // IssuerDirectory is what a phone knows about it.

@@ -76,6 +76,8 @@ type View struct {
 	// has no channel to the issuer, and only its SigningKeys, in IssuerKeys.
 	Issuer     *IssuerView                   `cbor:"41,keyasint,omitempty"`
 	IssuerKeys [][ed25519.PublicKeySize]byte `cbor:"44,keyasint,omitempty"`
+	// IssuerHasRoster accompanies Issuer, for the recovery of the authority. It is nil in a view of an earlier release.
+	IssuerHasRoster *bool `cbor:"45,keyasint,omitempty"`
 	// ChannelGeneration is that of the keys which lighthouses share with the issuer and the push gateways.
 	// It rises whenever a lighthouse of the home is revoked. Only lighthouses have it.
 	ChannelGeneration uint32 `cbor:"42,keyasint,omitempty"`
