@@ -7,6 +7,6 @@
   A device whose tombstone or logout the spines have kept does not replace such a login.
 - **Options.** The group could refuse these logins for 15 minutes after a loss. That would keep new members out, and would not protect a holder that sleeps.
 - **Tests replaced.** `TestAcknowledgedLoginWithoutTakeoverStandsAfterALossOfData` required the bug. The oracle now lets such a device ring only until the holder is acknowledged again.
-- **What remains.** The second device rings until the holder returns, and answers the queries of the holder's peers with GONE. A device that had logged out without ever displacing another looks like the holder, and displaces it
+- **What remains.** The second device rings until the holder returns, which ends its calls. It also answers the queries of the holder's peers with GONE. A device that had logged out without ever displacing another looks like the holder, and displaces it
   (`TestLoggedOutDeviceDoesNotReplaceALoginThatFollowsALossOfData` is expected to fail). A phone that saved its logout, and then claimed no version, would fix that.
 - **Tests.** `TestLoginWithoutTakeoverDisplacesNoHolderAfterALossOfData`, `TestEarlierDevicesDoNotReplaceALoginThatFollowsALogoutAndALossOfData`.
