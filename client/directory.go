@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"reflect"
 	"sync"
@@ -19,10 +18,14 @@ import (
 // knownDirectory is what a profile knows about its network. See journal/directory-for-members.md.
 type knownDirectory struct {
 	bootstrap *topology.Bootstrap
+	// anchor is the bootstrap file from which the phone's trust derives. setBootstrap does not change it.
+	anchor *topology.Bootstrap
 	// cache is nil unless the profile has a directory of the bootstrap file's network.
 	cache *topology.DirectoryCache
 	// directory has the portals of both. Until the phone has an acceptable version, it has no group keys, and states the oldest such version.
 	directory *topology.Directory
+	// fallback is nil once the phone has registered with the keys of directory.
+	fallback *topology.Fallback
 }
 
 // readKnownDirectory ignores a missing or corrupt cache, which the phone downloads again.
@@ -35,10 +38,11 @@ func (p *Profile) readKnownDirectory() (known knownDirectory, err error) {
 	if err != nil {
 		return known, addLocation(p.storage, bootstrapFileName, err)
 	}
-	anchor := &topology.Directory{Version: cmp.Or(bootstrap.OldestVersion, bootstrap.Version), Authorities: bootstrap.Authorities, Regions: bootstrap.Regions}
-	known = knownDirectory{bootstrap: bootstrap, directory: anchor}
+	anchor := &topology.Directory{Version: bootstrap.GetOldestVersion(p.GetAddress().value.Home), Authorities: bootstrap.Authorities, Regions: bootstrap.Regions}
+	known = knownDirectory{bootstrap: bootstrap, anchor: bootstrap, directory: anchor}
 	if encoded, err := p.storage.Read(directoryFileName); err == nil {
-		if cache, err := topology.ParseDirectoryCache(encoded, bootstrap.Authorities); err == nil {
+		if cache, fallback, err := topology.ParseProfileCache(encoded, bootstrap); err == nil {
+			known.fallback = restrictFallback(fallback, bootstrap, anchor.Version)
 			known.setCache(cache)
 		}
 	}
@@ -47,6 +51,14 @@ func (p *Profile) readKnownDirectory() (known knownDirectory, err error) {
 		known.directory.Version, known.directory.Authorities = anchor.Version, anchor.Authorities
 	}
 	return known, nil
+}
+
+// restrictFallback applies the oldestVersion of bootstrap, and its authorities if those are newer. fallback may be nil.
+func restrictFallback(fallback *topology.Fallback, bootstrap *topology.Bootstrap, oldestVersion uint64) *topology.Fallback {
+	if fallback == nil || bootstrap.Version <= fallback.Version {
+		return fallback
+	}
+	return &topology.Fallback{Version: max(fallback.Version, oldestVersion), Authorities: bootstrap.Authorities}
 }
 
 func (p *Profile) readBootstrap() ([]byte, error) {
@@ -63,6 +75,7 @@ func (k *knownDirectory) isComplete() bool { return len(k.directory.Slots) > 0 }
 
 func (k *knownDirectory) setCache(cache *topology.DirectoryCache) {
 	k.cache, k.directory = cache, cache.MergeBootstrap(k.bootstrap)
+	k.directory.Fallback = k.fallback
 }
 
 // removeKeys makes a phone download the directory before it registers. It still avoids the revoked portals of its links.
@@ -197,11 +210,30 @@ func (p *Phone) handleDirectoryEvent(now clock.Time, event *phone.Event) {
 	p.core.Advance(now)
 }
 
+// saveCache is setCache that also schedules a write.
+func (s *store) saveCache(cache *topology.DirectoryCache) {
+	s.setCache(cache)
+	anchor, fallback := s.anchor, s.fallback
+	s.saver.scheduleWrite(directoryFileName, func() error { return s.writer.writeDirectory(cache.EncodeForProfile(anchor, fallback)) })
+}
+
+// confirmDirectory must follow each registration, after which the phone accepts no older directory.
+func (p *Phone) confirmDirectory() {
+	if p.store.fallback != nil && p.store.isComplete() {
+		p.store.fallback = nil
+		p.store.saveCache(p.store.cache)
+		p.host.SetDirectory(p.getPermittedDirectory())
+	}
+}
+
 func (p *Phone) adoptDirectory(now clock.Time, cache *topology.DirectoryCache) {
 	previous, wasComplete := p.store.directory, p.store.isComplete()
 	chosenRegion, _ := p.findRegion(p.options.Region) // It is nil if the user has chosen none.
-	p.store.setCache(cache)
-	p.store.saver.scheduleWrite(directoryFileName, func() error { return p.store.writer.writeDirectory(cache.Encode()) })
+	if p.store.fallback == nil && cache.Directory.Version > previous.Version &&
+		(!wasComplete || phone.ReplacesKeys(p.store.cache.Directory, cache.Directory, p.core.GetHome())) {
+		p.store.fallback = &topology.Fallback{Version: previous.Version, Authorities: previous.Authorities}
+	}
+	p.store.saveCache(cache)
 	if wasComplete {
 		p.retainRegion(now, chosenRegion)
 	}

@@ -41,13 +41,17 @@ type profileOwner struct {
 	device uint64
 }
 
-// acquireProfile fails with ErrProfileInUse if the profile has an owner.
+// acquireProfile fails with ErrProfileInUse if the profile has an owner. It completes a change of the profile's network.
 func acquireProfile(profile *Profile) (*profileOwner, error) {
 	lock, err := profile.storage.Lock()
 	if err != nil {
 		return nil, err
 	}
-	return &profileOwner{Closer: lock, profile: profile}, nil
+	owner := &profileOwner{Closer: lock, profile: profile}
+	if err := owner.removeFormerNetwork(); err != nil {
+		return nil, errors.Join(err, owner.Close())
+	}
+	return owner, nil
 }
 
 // loadState creates a state if the profile has none, or that of another identity, whose resumption secret would register that identity.

@@ -62,9 +62,13 @@ func (p *Profile) addPortalLink(link *portallink.Link) error {
 		}
 		links = slices.Delete(links, index, index+1)
 	}
+	return p.writePortalLinks(slices.Insert(links, 0, link)[:min(len(links)+1, maxPortalLinkCount)])
+}
+
+func (p *Profile) writePortalLinks(links []*portallink.Link) error {
 	var contents strings.Builder
-	for _, kept := range slices.Insert(links, 0, link)[:min(len(links)+1, maxPortalLinkCount)] {
-		contents.WriteString(kept.Format() + "\n")
+	for _, link := range links {
+		contents.WriteString(link.Format() + "\n")
 	}
 	return p.storage.Write(portalLinksFileName, []byte(contents.String()))
 }
@@ -100,8 +104,8 @@ func (p *Profile) readPortalLinks() ([]byte, error) {
 	return record, err
 }
 
-// parsePortalLinks skips damaged lines, which must not keep the phone from its other portals. It checks no signer, because a link
-// stays valid after the authority's key has changed.
+// parsePortalLinks skips damaged lines, which must not keep the phone from its other portals. It checks no signer, because
+// removeFormerNetwork has done that.
 func parsePortalLinks(record []byte) (links []*portallink.Link) {
 	for line := range bytes.Lines(record) {
 		if link, _, err := portallink.Parse(string(line)); err == nil && len(links) < maxPortalLinkCount {

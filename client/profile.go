@@ -212,7 +212,8 @@ func (p *Profile) readHomeName() (region string, hasMembership bool, _ error) {
 
 // InstallBootstrap stores the contents of a network's bootstrap file. The file decides whom the phone
 // trusts, so it must come from a trusted source. The phone keeps the portals that it knows, and adds those of the file. One that runs on
-// a profile directory notices them within a second. Another network or authority takes effect at the next [Start].
+// a profile directory notices them within a second. Another network or authority takes effect at the next [Start]
+// or [Enroll], which deletes the former network's portal links, directory and saved route.
 func (p *Profile) InstallBootstrap(contents []byte) error {
 	block, err := extractBlock(contents, topology.BootstrapBlockType)
 	if err != nil {

@@ -60,7 +60,7 @@ func (a *Authority) addPortalLinks(documents map[string][]byte, network *topolog
 	}
 	var contents []byte
 	for _, name := range slices.Sorted(maps.Keys(network.PortalLinks)) {
-		link, err := portallink.Sign(a.getSigner(), network.PortalLinks[name])
+		link, err := portallink.Sign(a.getSigner(), network.PortalLinks[name], network.Authorities...)
 		if err != nil {
 			return fmt.Errorf("unlisted set %q: %w", name, err)
 		}

@@ -52,6 +52,8 @@ type Contents struct {
 	Version uint64 `cbor:"2,keyasint"`
 	// OldestDirectoryVersion is topology.Bootstrap.OldestVersion.
 	OldestDirectoryVersion uint64 `cbor:"3,keyasint"`
+	// OldestRegionalVersion is that of topology.Bootstrap.
+	OldestRegionalVersion uint64 `cbor:"10,keyasint,omitempty" json:",omitempty"`
 	// Region is that of the relays behind the portals.
 	Region  RegionName `cbor:"4,keyasint"`
 	Portals []Portal   `cbor:"5,keyasint"`
@@ -102,6 +104,8 @@ type payload struct {
 	Authority ed25519.PublicKey `cbor:"7,keyasint"`
 	// Endorsement is that of Authority by its predecessor, so that a blocked phone which has missed one rotation accepts the link.
 	Endorsement []byte `cbor:"8,keyasint,omitempty"`
+	// OtherAuthorities are also trusted. One of them signs again if the authority loses its newest key.
+	OtherAuthorities [][ed25519.PublicKeySize]byte `cbor:"11,keyasint,omitempty"`
 }
 
 // Link is an intact link. Only [Link.CheckSigner] shows whose it is.
@@ -111,11 +115,21 @@ type Link struct {
 	signed []byte
 }
 
-// Sign returns the link with contents, or why phones would refuse it.
-func Sign(signer topology.Signer, contents *Contents) (*Link, error) {
-	encoded, err := cbor.Marshal(payload{*contents, signer.GetPublicKey(), signer.History[len(signer.History)-1].Endorsement})
+// Sign returns the link with contents, or why phones would refuse it. authorities are the network's trusted keys, oldest first.
+// The link names as many of the newest ones as fit.
+func Sign(signer topology.Signer, contents *Contents, authorities ...ed25519.PublicKey) (*Link, error) {
+	unsigned := payload{Contents: *contents, Authority: signer.GetPublicKey(), Endorsement: signer.History[len(signer.History)-1].Endorsement}
+	for _, key := range authorities {
+		if !key.Equal(unsigned.Authority) {
+			unsigned.OtherAuthorities = append(unsigned.OtherAuthorities, [ed25519.PublicKeySize]byte(key))
+		}
+	}
+	encoded, err := cbor.Marshal(unsigned)
 	if err != nil {
 		return nil, fmt.Errorf("encode portal link: %w", err)
+	}
+	if len(encoded)+ed25519.SignatureSize > maxSignedSize && len(authorities) > 0 {
+		return Sign(signer, contents, authorities[1:]...)
 	}
 	return decodeLink(slices.Concat(encoded, ed25519.Sign(signer.PrivateKey, append([]byte(signatureLabel), encoded...))))
 }
@@ -185,7 +199,11 @@ func (l *Link) GetRegion() topology.Region {
 
 // GetTrustAnchor returns what replaces a bootstrap file. It has no portal.
 func (l *Link) GetTrustAnchor() *topology.Bootstrap {
-	anchor := &topology.Bootstrap{Version: l.OldestDirectoryVersion, Authorities: []ed25519.PublicKey{l.Authority}}
+	anchor := &topology.Bootstrap{Version: l.OldestDirectoryVersion, OldestRegionalVersion: l.OldestRegionalVersion}
+	for index := range l.OtherAuthorities {
+		anchor.Authorities = append(anchor.Authorities, l.OtherAuthorities[index][:])
+	}
+	anchor.Authorities = append(anchor.Authorities, l.Authority)
 	for _, region := range append([]RegionName{l.Region}, l.Homes...) {
 		if len(anchor.Regions) == 0 || region.ID != l.Region.ID {
 			anchor.Regions = append(anchor.Regions, topology.Region{ID: region.ID, Name: region.Name})

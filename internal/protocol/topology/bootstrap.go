@@ -1,6 +1,9 @@
 package topology
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A bootstrap file lists two portals in each of a few regions: enough to survive outages, and small
 // enough to paste. Anybody who has the file can block them.
@@ -48,6 +51,14 @@ func (d *Directory) NewBootstrap(portals []RouterID) *Bootstrap {
 		}
 	}
 	return bootstrap
+}
+
+// GetOldestVersion returns that of the oldest directory which a member of home accepts.
+func (b *Bootstrap) GetOldestVersion(home Home) uint64 {
+	if home.IsRegional() && b.OldestRegionalVersion != 0 {
+		return b.OldestRegionalVersion
+	}
+	return cmp.Or(b.OldestVersion, b.Version)
 }
 
 // MergeBootstrap returns the directory with the portals of bootstrap, except for those that a later version has changed or removed.

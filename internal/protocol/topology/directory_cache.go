@@ -29,6 +29,8 @@ type storedCache struct {
 	Key    DirectoryKey `cbor:"2,keyasint"`
 	// Retained holds the earlier cleartext of the records that Key does not decrypt.
 	Retained []directoryRecord `cbor:"3,keyasint,omitempty"`
+	// Provenance is nil except in a phone's profile.
+	Provenance *provenance `cbor:"4,keyasint,omitempty"`
 }
 
 // VerifyDirectory decodes a directory that one of trusted, or a successor of one, signed. The result lacks the encrypted
@@ -44,6 +46,14 @@ func VerifyDirectory(signed []byte, trusted []ed25519.PublicKey) (*Directory, er
 // ParseDirectoryCache decodes the result of [DirectoryCache.Encode], or a signed directory, and verifies it like [VerifyDirectory].
 // Only the directory is signed, so encoded must not come from the network.
 func ParseDirectoryCache(encoded []byte, trusted []ed25519.PublicKey) (*DirectoryCache, error) {
+	stored, err := decodeStoredCache(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return openDirectory(stored, nil, trusted)
+}
+
+func decodeStoredCache(encoded []byte) (*storedCache, error) {
 	stored := storedCache{Signed: encoded}
 	if len(encoded) > 0 && encoded[0] == cacheFormat {
 		stored.Signed = nil
@@ -51,7 +61,7 @@ func ParseDirectoryCache(encoded []byte, trusted []ed25519.PublicKey) (*Director
 			return nil, fmt.Errorf("directory cache is malformed: %w", err)
 		}
 	}
-	return openDirectory(&stored, nil, trusted)
+	return &stored, nil
 }
 
 // Encode returns the stored form, which holds the key.
@@ -72,7 +82,7 @@ func (c *DirectoryCache) Update(fetched []byte, trusted []ed25519.PublicKey) (*D
 	if c == nil {
 		c = new(DirectoryCache)
 	}
-	return openDirectory(&storedCache{fetched, c.stored.Key, c.known}, c.signed, trusted)
+	return openDirectory(&storedCache{Signed: fetched, Key: c.stored.Key, Retained: c.known}, c.signed, trusted)
 }
 
 // WithKey returns the cache with the key that a lighthouse has sent. An older or a wrong key loses no record.

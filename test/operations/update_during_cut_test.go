@@ -1,0 +1,90 @@
+package operations
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/config/authority"
+	"github.com/vanterra/mist/internal/lab/cluster"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/router/status"
+	"github.com/vanterra/mist/internal/testutil/authoritytest"
+	"github.com/vanterra/mist/internal/testutil/clustertest"
+	"github.com/vanterra/mist/internal/testutil/localphonetest"
+)
+
+// fetchDirectoryAcrossCut runs the phone of profile in region, where it cannot register, until it has saved the directory with version.
+func (n *cutNetwork) fetchDirectoryAcrossCut(profile *client.Profile, region string, version uint64) {
+	phone := localphonetest.StartPhone(n.t, profile, client.Options{Region: region})
+	result := make(chan error)
+	go func() { result <- phone.Resume(n.t.Context()) }()
+	authorities := n.readAuthorities()
+	require.Eventually(n.t, func() bool {
+		cache, err := topology.ParseDirectoryCache(readFile(n.t, profile.GetDirectory(), client.DirectoryRecord), authorities)
+		return err == nil && cache.Directory.Version == version
+	}, timeout, pollInterval)
+	require.NoError(n.t, phone.Close())
+	require.Error(n.t, <-result)
+}
+
+func (n *cutNetwork) readAuthorities() []ed25519.PublicKey {
+	signer, err := n.ReadAuthority()
+	require.NoError(n.t, err)
+	return signer.GetNetwork().Authorities
+}
+
+func TestUpdateOnOneSideOfACutLocksNoTravelerOutOfTheOther(t *testing.T) {
+	clustertest.SkipIfShort(t)
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		isRegional bool
+		getGroup   func(n *cutNetwork) string
+	}{
+		"all keys in the core":   {true, func(*cutNetwork) string { return "--all" }},
+		"relay keys in the core": {true, func(n *cutNetwork) string { return "relay/" + n.home }},
+		"all keys in the region": {false, func(*cutNetwork) string { return "--all" }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := startCutNetwork(t)
+			_, abroad := n.getRegions()
+			home, ownRegion, otherRegion, otherSide := n.home, n.home, abroad, n.outside
+			if !testCase.isRegional {
+				home, ownRegion, otherRegion, otherSide = "", abroad, n.home, n.inside
+			}
+			resident, traveler := n.logIn("resident", home, ownRegion), n.logIn("traveler", home, ownRegion)
+			require.NoError(t, traveler.Close())
+			n.cutRegion()
+			n.runAuthority("rotate-keys", "add", testCase.getGroup(n))
+			n.publishUpdate()
+			n.submitUpdate(otherSide[0])
+			portals := slices.DeleteFunc(slices.Clone(otherSide), func(router *cluster.Router) bool { return router.Level != topology.Portal })
+			n.waitForReports(portals, timing.MaxRolloutTime, func(report *status.Report) bool { return report.DirectoryVersion == 2 })
+			n.fetchDirectoryAcrossCut(traveler.Profile, otherRegion, 2)
+			n.requireCalls(resident, n.logInProfile(traveler.Profile, ownRegion))
+		})
+	}
+}
+
+func TestCurrentBootstrapFileLocksNoMemberOutOfAHomeThatIsCutOff(t *testing.T) {
+	clustertest.SkipIfShort(t)
+	t.Parallel()
+	n := startCutNetwork(t)
+	member := n.logIn("member", n.home, n.home)
+	require.NoError(t, member.Close())
+	n.cutRegion()
+	for _, elapsed := range []time.Duration{0, timing.MaxCutDuration} {
+		authoritytest.Publish(t, n.Manifest, func(signer *authority.Authority, publication *authority.Publication) error {
+			publication.Now, publication.IsDistributed = publication.Now.Add(elapsed), true
+			return signer.RotateGroupKeys("relay/"+n.home, authority.StageAdd, publication.Now)
+		})
+	}
+	require.NoError(t, member.Profile.InstallBootstrap(readFile(t, n.Path, authority.BootstrapFile)))
+	n.requireCalls(n.logInProfile(member.Profile, n.home), n.logIn("newcomer", n.home, n.home))
+}
