@@ -101,7 +101,7 @@ func (r *Router) advanceDistribution(ctx context.Context) {
 			err, versions[kind.String()] = errors.Join(err, r.processDocument(ctx, held)), held.Version
 		}
 	}
-	err = errors.Join(err, r.applySafeStage(ctx), r.checkRevocationVersion())
+	err = errors.Join(err, r.applySafeStage(ctx), r.eraseRetiredKeys(ctx), r.checkRevocationVersion())
 	next := *r.configuration.Load()
 	if err != nil && ctx.Err() == nil && (next.updateErr == nil || next.updateErr.Error() != err.Error()) {
 		r.logger.Error("update failed; the working configuration stays", logging.KeyCause, err.Error())
@@ -158,4 +158,20 @@ func (r *Router) applySafeStage(ctx context.Context) (err error) {
 		return err
 	}
 	return r.applyConfiguration(ctx, &next, map[topology.Stage]string{topology.StageActive: "update activated", topology.StageComplete: "update completed"}[next.Stage])
+}
+
+// eraseRetiredKeys erases the keys that an earlier version has replaced, without waiting for the rollout of the installed one.
+func (r *Router) eraseRetiredKeys(ctx context.Context) error {
+	next := *r.configuration.Load()
+	var generation uint8
+	var isKnown bool
+	if next.Stage == topology.StageComplete || !r.loop.Call(ctx, func() { generation, isKnown = r.distributor.GetOldestNeededGeneration() }) || !isKnown {
+		return nil
+	}
+	reduced, err := next.RemoveOutgoingSecrets(generation)
+	if err != nil || reduced == next.Bundle {
+		return err
+	}
+	next.Bundle = reduced
+	return r.applyConfiguration(ctx, &next, "keys of an earlier update erased")
 }

@@ -128,11 +128,29 @@ func (c *Contents) GetStage() topology.Stage {
 
 // ApplyStage returns b in a stage after its own. On an error the router keeps b, and otherwise stops using it.
 func (b *Bundle) ApplyStage(stage topology.Stage) (*Bundle, error) {
+	return b.replaceContents(b.contents.CloneAtStage(stage))
+}
+
+// RemoveOutgoingSecrets is like [Bundle.ApplyStage], but removes only the outgoing secrets before generation that are not in use.
+// It returns b itself if there is none.
+func (b *Bundle) RemoveOutgoingSecrets(generation uint8) (*Bundle, error) {
+	isRemoved := func(secret handle.Secret) bool {
+		return secret.Generation != b.KeyGeneration && isOlderGeneration(secret.Generation, generation)
+	}
+	if !slices.ContainsFunc(b.contents.OutgoingSecrets, isRemoved) {
+		return b, nil
+	}
+	clone := *b.contents
+	clone.Secrets, clone.OutgoingSecrets = slices.Clone(clone.Secrets), slices.DeleteFunc(slices.Clone(clone.OutgoingSecrets), isRemoved)
+	return b.replaceContents(&clone)
+}
+
+func (b *Bundle) replaceContents(contents *Contents) (*Bundle, error) {
 	next := *b
-	next.setContents(b.contents.CloneAtStage(stage))
+	next.setContents(contents)
 	if err := next.saveContents(); err != nil {
 		next.EraseSecrets()
-		return nil, fmt.Errorf("stage %s of topology version %d: %w", stage, b.View.Version, err)
+		return nil, fmt.Errorf("stage %s of topology version %d: %w", next.Stage, b.View.Version, err)
 	}
 	return &next, nil
 }

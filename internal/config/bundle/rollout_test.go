@@ -150,3 +150,18 @@ func TestRefusedUpdateChangesNothing(t *testing.T) {
 	requireRefusal(publishUpdate(t, network, running), "both have topology version 3")
 	requireRefusal(publishUpdate(t, network, running), "lacks the changes of the installed version 3")
 }
+
+func TestKeysOfAnEarlierUpdateAreErasedBeforeThoseOfTheInstalledOne(t *testing.T) {
+	network := authoritytest.Generate(t)
+	spine := network.ListRouters(topology.Spine)[0]
+	installUpdate := func() *bundle.Bundle {
+		installed, err := loadBundle(t, spine).InstallUpdate(publishUpdate(t, network, loadBundle(t, spine), addGeneration(spine)), time.Now())
+		require.NoError(t, err)
+		return installed
+	}
+	_, err := installUpdate().ApplyStage(topology.StageActive)
+	require.NoError(t, err)
+	_, err = installUpdate().RemoveOutgoingSecrets(3)
+	require.NoError(t, err)
+	require.Equal(t, handle.Generations{Oldest: 2, Active: 2, Newest: 3}, getGenerations(t, loadBundle(t, spine)))
+}

@@ -13,7 +13,7 @@ import (
 type Driver interface {
 	// StoreDocument receives a document that is verified and newer than the last. SetDocument follows unless it is refused.
 	StoreDocument(downloaded *document.Document)
-	// RequestStage is called until SetStage has reported the stage of GetSafeStage.
+	// RequestStage is called until SetStage has reported the stage of GetSafeStage, and once after each change of GetOldestNeededGeneration.
 	RequestStage()
 }
 
@@ -25,10 +25,11 @@ type Distributor struct {
 	view        *topology.View
 	driver      Driver
 
-	documents [topology.DocumentKindCount]*document.Document
-	downloads [topology.DocumentKindCount]download
-	rollout   rollout
-	clocks    *clockExchange
+	documents   [topology.DocumentKindCount]*document.Document
+	downloads   [topology.DocumentKindCount]download
+	rollout     rollout
+	retirements earlierRetirements
+	clocks      *clockExchange
 	// isRetirementPending keeps its value from one version's rollout until the next has begun.
 	isRetirementPending bool
 	neighbors           []*neighbor
@@ -70,6 +71,9 @@ func New(environment node.Environment, view *topology.View, levelCore node.Core,
 // SetView implements node.Core. The driver calls SetStage before the next Advance.
 func (d *Distributor) SetView(now clock.Time, view *topology.View) {
 	d.levelCore.SetView(now, view)
+	if d.view.Version != view.Version {
+		d.keepRetirement()
+	}
 	d.installView(view)
 }
 
@@ -163,6 +167,7 @@ func (d *Distributor) serveNeighbors(now clock.Time) clock.Time {
 		}
 	}
 	isWaiting, isUploading := d.advanceRollout(now), false
+	isWaiting = d.advanceRetirements(now) || isWaiting
 	for kind := range topology.DocumentKindCount {
 		isWaiting = d.advanceDownload(now, kind) || isWaiting
 		d.extendOffers(now, kind)

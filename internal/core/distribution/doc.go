@@ -13,7 +13,7 @@
 // secrets also under a chain key that installing erases.
 //
 // Routers then count rounds with their neighbors. Once all have the new keys, they use them and the new directory,
-// from the lighthouses down. Two minutes later they erase the old keys. This needs half of the spines and half of the
+// from the lighthouses down. Two minutes later they erase the old keys, even if another update has arrived. This needs half of the spines and half of the
 // lighthouses, and ignores a neighbor that lags for over a minute. The core counts only its own routers. A region with a home needs
 // those of either the core or the home, so it completes an update that is submitted there during a cut.
 //

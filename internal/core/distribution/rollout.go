@@ -47,7 +47,12 @@ type rollout struct {
 }
 
 // SetStage reports the stage that the router has applied.
-func (d *Distributor) SetStage(stage topology.Stage) { d.rollout.appliedStage, d.timer = stage, 0 }
+func (d *Distributor) SetStage(stage topology.Stage) {
+	d.rollout.appliedStage, d.timer = stage, 0
+	if stage == topology.StageComplete { // No outgoing key is left.
+		d.retirements = earlierRetirements{}
+	}
+}
 
 // GetSafeStage returns the latest stage of the installed version that the router may apply.
 func (d *Distributor) GetSafeStage() topology.Stage {
