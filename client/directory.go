@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"reflect"
+	"slices"
 	"sync"
 
 	"github.com/vanterra/mist/client/internal/transport"
@@ -18,6 +19,8 @@ import (
 // knownDirectory is what a profile knows about its network. See journal/directory-for-members.md.
 type knownDirectory struct {
 	bootstrap *topology.Bootstrap
+	// earlierFiles holds the bootstrap files that bootstrap has replaced.
+	earlierFiles []*topology.Bootstrap
 	// anchor is the bootstrap file from which the phone's trust derives. setBootstrap does not change it.
 	anchor *topology.Bootstrap
 	// cache is nil unless the profile has a directory of the bootstrap file's network.
@@ -38,8 +41,9 @@ func (p *Profile) readKnownDirectory() (known knownDirectory, err error) {
 	if err != nil {
 		return known, addLocation(p.storage, bootstrapFileName, err)
 	}
-	anchor := &topology.Directory{Version: bootstrap.GetOldestVersion(p.GetAddress().value.Home), Authorities: bootstrap.Authorities, Regions: bootstrap.Regions}
-	known = knownDirectory{bootstrap: bootstrap, anchor: bootstrap, directory: anchor}
+	anchor := &topology.Directory{Version: bootstrap.GetOldestVersion(p.GetAddress().value.Home), Authorities: bootstrap.Authorities}
+	known = knownDirectory{bootstrap: bootstrap, earlierFiles: parseEarlierBootstraps(contents), anchor: bootstrap, directory: anchor}
+	anchor.Regions = known.listBootstrapRegions()
 	if encoded, err := p.storage.Read(directoryFileName); err == nil {
 		if cache, fallback, err := topology.ParseProfileCache(encoded, bootstrap); err == nil {
 			known.fallback = restrictFallback(fallback, bootstrap, anchor.Version)
@@ -74,7 +78,7 @@ func (p *Profile) readDirectory() (*topology.Directory, error) {
 func (k *knownDirectory) isComplete() bool { return len(k.directory.Slots) > 0 }
 
 func (k *knownDirectory) setCache(cache *topology.DirectoryCache) {
-	k.cache, k.directory = cache, cache.MergeBootstrap(k.bootstrap)
+	k.cache, k.directory = cache, cache.MergeBootstrap(k.bootstrap, k.earlierFiles...)
 	k.directory.Fallback = k.fallback
 }
 
@@ -85,20 +89,27 @@ func (k *knownDirectory) removeKeys() {
 	}
 }
 
-// setBootstrap adopts the portals of bootstrap, and not its authorities.
-func (k *knownDirectory) setBootstrap(bootstrap *topology.Bootstrap) {
-	k.bootstrap = bootstrap
+func (k *knownDirectory) listBootstrapRegions() []topology.Region {
+	return k.bootstrap.MergeRegions(k.earlierFiles...)
+}
+
+// setBootstrap adopts the portals of bootstrap and earlierFiles, and not their authorities.
+func (k *knownDirectory) setBootstrap(bootstrap *topology.Bootstrap, earlierFiles []*topology.Bootstrap) {
+	k.bootstrap, k.earlierFiles = bootstrap, earlierFiles
 	directory := *k.directory
-	directory.Regions = bootstrap.Regions
+	directory.Regions = k.listBootstrapRegions()
 	if k.cache != nil {
-		directory.Regions = k.cache.MergeBootstrap(bootstrap).Regions
+		directory.Regions = k.cache.MergeBootstrap(bootstrap, earlierFiles...).Regions
 	}
 	k.directory = &directory
 }
 
-// isBootstrapAhead reports whether the bootstrap file may lead to portals of region that the phone does not know.
+// isBootstrapAhead reports whether a bootstrap file may lead to portals of region that the phone does not know.
 func (k *knownDirectory) isBootstrapAhead(region *topology.Region) bool {
-	return k.bootstrap.Version > k.directory.Version || k.bootstrap.Version == k.directory.Version && region.EncryptedCount > 0
+	isAhead := func(file *topology.Bootstrap) bool {
+		return file.Version > k.directory.Version || file.Version == k.directory.Version && region.EncryptedCount > 0
+	}
+	return isAhead(k.bootstrap) || slices.ContainsFunc(k.earlierFiles, isAhead)
 }
 
 // bootstrapFile is the part of a Phone that follows the profile's bootstrap file.
@@ -138,15 +149,16 @@ func (p *Phone) changeBootstrap(change func() error) error {
 	if err != nil {
 		return err
 	}
-	return p.runStep(func(now clock.Time) error { p.adoptBootstrap(now, signed); return nil })
+	earlierFiles := parseEarlierBootstraps(contents)
+	return p.runStep(func(now clock.Time) error { p.adoptBootstrap(now, signed, earlierFiles); return nil })
 }
 
-func (p *Phone) adoptBootstrap(now clock.Time, signed []byte) {
+func (p *Phone) adoptBootstrap(now clock.Time, signed []byte, earlierFiles []*topology.Bootstrap) {
 	bootstrap, err := topology.VerifyBootstrap(signed, p.store.directory.Authorities)
 	if err != nil || reflect.DeepEqual(bootstrap, p.store.bootstrap) {
 		return // Another network's file takes effect at the next Start.
 	}
-	p.store.setBootstrap(bootstrap)
+	p.store.setBootstrap(bootstrap, earlierFiles)
 	p.host.SetDirectory(p.getPermittedDirectory())
 	p.bootstrapFile.isPreferred = p.getState() != lifecycle.StateOnline
 	if p.sockets != nil && p.cancelSearch != nil && !p.isSearchOptional {

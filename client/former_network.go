@@ -38,7 +38,7 @@ func (o *profileOwner) removeFormerNetwork() error {
 	return o.profile.storage.Remove(directoryFileName)
 }
 
-// readNetworkKeys returns the bootstrap file, and the current and retired authority keys that it shows.
+// readNetworkKeys returns the bootstrap file, and the result of listNetworkKeys.
 func (p *Profile) readNetworkKeys() (*topology.Bootstrap, []ed25519.PublicKey, error) {
 	contents, err := p.readBootstrap()
 	if err != nil {
@@ -52,7 +52,12 @@ func (p *Profile) readNetworkKeys() (*topology.Bootstrap, []ed25519.PublicKey, e
 	if err != nil {
 		return nil, nil, addLocation(p.storage, bootstrapFileName, err)
 	}
-	return bootstrap, slices.Concat(bootstrap.Authorities, topology.ListSigners(signed)), nil
+	return bootstrap, listNetworkKeys(bootstrap, signed), nil
+}
+
+// listNetworkKeys returns the current and retired authority keys in bootstrap, whose encoding is signed.
+func listNetworkKeys(bootstrap *topology.Bootstrap, signed []byte) []ed25519.PublicKey {
+	return slices.Concat(bootstrap.Authorities, topology.ListSigners(signed))
 }
 
 // removeForeignLinks keeps the links whose signer is among networkKeys, or among the keys that the stored directory adds to them.

@@ -25,7 +25,7 @@ type Profile struct {
 	privateKey identity.PrivateKey
 	// home is that of the latest certificate that was read, or nil.
 	home atomic.Pointer[topology.Home]
-	// portalLinkMutex serializes this process's changes of portalLinksFileName.
+	// portalLinkMutex serializes this process's changes of portalLinksFileName and bootstrapFileName.
 	portalLinkMutex sync.Mutex
 }
 
@@ -215,14 +215,18 @@ func (p *Profile) readHomeName() (region string, hasMembership bool, _ error) {
 // a profile directory notices them within a second. Another network or authority takes effect at the next [Start]
 // or [Enroll], which deletes the former network's portal links, directory and saved route.
 func (p *Profile) InstallBootstrap(contents []byte) error {
-	block, err := extractBlock(contents, topology.BootstrapBlockType)
+	signed, err := textfile.DecodePEM(contents, topology.BootstrapBlockType)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrWrongFile, err)
+	}
+	bootstrap, err := topology.ParseBootstrap(signed)
 	if err != nil {
 		return err
 	}
-	if _, err := pki.ParseBootstrap(block); err != nil {
-		return err
-	}
-	return p.storage.Write(bootstrapFileName, block)
+	p.portalLinkMutex.Lock()
+	defer p.portalLinkMutex.Unlock()
+	record, _ := p.readBootstrap() // The installation is the only repair of a record that cannot be read.
+	return p.storage.Write(bootstrapFileName, encodeBootstrapRecord(signed, bootstrap, record))
 }
 
 // VerifyBootstrap returns ErrWrongFile unless contents is a bootstrap file that the profile's network has signed. Such a file is safe to
