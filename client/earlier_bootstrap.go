@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"encoding/pem"
 	"slices"
 
@@ -21,15 +20,12 @@ const (
 func encodeBootstrapRecord(signed []byte, bootstrap *topology.Bootstrap, record []byte) []byte {
 	block := pem.EncodeToMemory(&pem.Block{Type: topology.BootstrapBlockType, Bytes: signed})
 	networkKeys, count := listNetworkKeys(bootstrap, signed), 0
-	isNetworkKey := func(signer ed25519.PublicKey) bool {
-		return slices.ContainsFunc(networkKeys, func(key ed25519.PublicKey) bool { return key.Equal(signer) })
-	}
 	hasPortals := func(region topology.Region) bool { return len(region.Portals) > 0 }
 	storedBlocks, _ := textfile.DecodeBlocks(record) // A new file also replaces a damaged record.
 	for _, stored := range storedBlocks {
 		earlier, err := topology.ParseBootstrap(stored.Bytes)
 		if err == nil && count < maxEarlierBootstrapCount && !bytes.Equal(stored.Bytes, signed) &&
-			slices.ContainsFunc(earlier.Regions, hasPortals) && slices.ContainsFunc(topology.ListSigners(stored.Bytes), isNetworkKey) {
+			slices.ContainsFunc(earlier.Regions, hasPortals) && topology.HasCommonKey(topology.ListSigners(stored.Bytes), networkKeys) {
 			block, count = append(block, pem.EncodeToMemory(&pem.Block{Type: earlierBootstrapBlockType, Bytes: stored.Bytes})...), count+1
 		}
 	}

@@ -15,7 +15,7 @@ type Fallback struct {
 	Authorities []ed25519.PublicKey `cbor:"2,keyasint"`
 }
 
-// provenance is what a phone stores about its acceptance of a directory.
+// provenance is what a phone stores about its acceptance of a directory, if the directory alone does not show that.
 type provenance struct {
 	// Anchor holds the Authorities of the phone's bootstrap file, and Authorities those of the directory. No chain of endorsements
 	// connects them after an authority has lost its newest key, and signs with an earlier one.
@@ -31,7 +31,9 @@ func (p *provenance) hasAnchor(bootstrap *Bootstrap) bool {
 // EncodeForProfile is [DirectoryCache.Encode] for a phone that has accepted the directory under bootstrap. fallback may be nil.
 func (c *DirectoryCache) EncodeForProfile(bootstrap *Bootstrap, fallback *Fallback) []byte {
 	cache := *c
-	cache.stored.Provenance = &provenance{bootstrap.Authorities, c.Directory.Authorities, fallback}
+	if fallback != nil || !HasCommonKey(c.ListSigners(), bootstrap.Authorities) {
+		cache.stored.Provenance = &provenance{bootstrap.Authorities, c.Directory.Authorities, fallback}
+	}
 	return cache.Encode()
 }
 
@@ -62,8 +64,13 @@ func IsForeignCache(encoded []byte, bootstrap *Bootstrap, networkKeys []ed25519.
 		return false
 	}
 	signers := listDirectorySigners(stored.Signed)
-	return len(signers) > 0 && !slices.ContainsFunc(signers, func(signer ed25519.PublicKey) bool {
-		return slices.ContainsFunc(networkKeys, func(key ed25519.PublicKey) bool { return key.Equal(signer) })
+	return len(signers) > 0 && !HasCommonKey(signers, networkKeys)
+}
+
+// HasCommonKey reports whether any key is in both keys and others.
+func HasCommonKey(keys, others []ed25519.PublicKey) bool {
+	return slices.ContainsFunc(keys, func(key ed25519.PublicKey) bool {
+		return slices.ContainsFunc(others, func(other ed25519.PublicKey) bool { return key.Equal(other) })
 	})
 }
 
