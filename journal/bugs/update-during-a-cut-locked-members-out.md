@@ -12,5 +12,5 @@
   A new regional member accepts a directory that was replaced up to 31 days before its file was signed.
 - **Not covered.** A bootstrap file still refuses the region's directory if an authority key was both added and retired during the cut. It also locks a global member out
   if an update has been submitted only inside the region for over 24 hours.
-- **Tests.** `TestUpdateOnOneSideOfACutLocksNoTravelerOutOfTheOther`, `TestCurrentBootstrapFileLocksNoMemberOutOfAHomeThatIsCutOff`,
+- **Tests.** `TestUpdateInTheCoreLocksNoTravelerOutOfAHomeThatIsCutOff`, `TestCurrentBootstrapFileLocksNoMemberOutOfAHomeThatIsCutOff`,
   `TestOlderDirectoryIsFetchedOnlyIfBothPortalsAnnounceAPermittedOne`, `TestRegistrationAndUnchangedKeysEndTheAcceptanceOfOlderDirectories`.

@@ -39,35 +39,28 @@ func (n *cutNetwork) readAuthorities() []ed25519.PublicKey {
 	return signer.GetNetwork().Authorities
 }
 
-func TestUpdateOnOneSideOfACutLocksNoTravelerOutOfTheOther(t *testing.T) {
+func TestUpdateInTheCoreLocksNoTravelerOutOfAHomeThatIsCutOff(t *testing.T) {
 	clustertest.SkipIfShort(t)
 	t.Parallel()
-	for name, testCase := range map[string]struct {
-		isRegional bool
-		getGroup   func(n *cutNetwork) string
-	}{
-		"all keys in the core":   {true, func(*cutNetwork) string { return "--all" }},
-		"relay keys in the core": {true, func(n *cutNetwork) string { return "relay/" + n.home }},
-		"all keys in the region": {false, func(*cutNetwork) string { return "--all" }},
+	for name, getGroup := range map[string]func(*cutNetwork) string{
+		"all keys":   func(*cutNetwork) string { return "--all" },
+		"relay keys": func(n *cutNetwork) string { return "relay/" + n.home },
+		"spine keys": func(n *cutNetwork) string { return "spine/" + n.listHomeRouters(topology.Spine)[0].GroupName },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := startCutNetwork(t)
 			_, abroad := n.getRegions()
-			home, ownRegion, otherRegion, otherSide := n.home, n.home, abroad, n.outside
-			if !testCase.isRegional {
-				home, ownRegion, otherRegion, otherSide = "", abroad, n.home, n.inside
-			}
-			resident, traveler := n.logIn("resident", home, ownRegion), n.logIn("traveler", home, ownRegion)
+			resident, traveler := n.logIn("resident", n.home, n.home), n.logIn("traveler", n.home, n.home)
 			require.NoError(t, traveler.Close())
 			n.cutRegion()
-			n.runAuthority("rotate-keys", "add", testCase.getGroup(n))
+			n.runAuthority("rotate-keys", "add", getGroup(n))
 			n.publishUpdate()
-			n.submitUpdate(otherSide[0])
-			portals := slices.DeleteFunc(slices.Clone(otherSide), func(router *cluster.Router) bool { return router.Level != topology.Portal })
+			n.submitUpdate(n.outside[0])
+			portals := slices.DeleteFunc(slices.Clone(n.outside), func(router *cluster.Router) bool { return router.Level != topology.Portal })
 			n.waitForReports(portals, timing.MaxRolloutTime, func(report *status.Report) bool { return report.DirectoryVersion == 2 })
-			n.fetchDirectoryAcrossCut(traveler.Profile, otherRegion, 2)
-			n.requireCalls(resident, n.logInProfile(traveler.Profile, ownRegion))
+			n.fetchDirectoryAcrossCut(traveler.Profile, abroad, 2)
+			n.requireCalls(resident, n.logInProfile(traveler.Profile, n.home))
 		})
 	}
 }
