@@ -115,6 +115,8 @@ type attachment struct {
 	isCookiePending bool
 	// isPortalClosed is set once a draining or full portal has refused a handshake.
 	isPortalClosed bool
+	// needsGrant is set from the handshake until a frame with wire.FlagRegistered, or until requestLateGrants.
+	needsGrant bool
 }
 
 // GetPortals returns the portals of the established attachments, and zero for a missing one.
@@ -250,7 +252,10 @@ func (v *portalConnections) retireAttachment(now clock.Time, index int) {
 	if isRegionRemoved && !v.isAwaitingPortals() {
 		v.phone.emitEvent(Event{Kind: EventUnreachable})
 	}
-	if isRegionRemoved || v.phone.registration.binding.attachments&v.getWorking() == 1<<index {
+	// Until the commit, the token of a request can have no successor.
+	r := v.phone.registration.request
+	awaitsCommit := r != nil && !r.isCommitted && r.route.attachments.contains(index) && now.Sub(r.startTime) < timing.DrainTimeout/3
+	if isRegionRemoved || awaitsCommit || v.phone.registration.binding.attachments&v.getWorking() == 1<<index {
 		v.attachments[index].retireTimer = now.Add(timing.ReplacementJitter)
 		return
 	}
@@ -292,6 +297,7 @@ func (p *Phone) HandlePacket(now clock.Time, source []byte) {
 		}
 	}
 	if p.registration.state != StateOffline {
+		p.visit.requestLateGrants(now)
 		p.registration.advance(now)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/wire"
@@ -116,18 +117,18 @@ func (v *portalConnections) getReserved() (reserved attachmentSet) {
 }
 
 // retryReservedHandshake repeats a handshake that has timed out, and reports whether it did. It keeps the portal and the token,
-// so a lost packet costs an early request no second registration.
+// so a lost packet costs no second registration.
 func (v *portalConnections) retryReservedHandshake(now clock.Time, index int) bool {
 	a := &v.attachments[index]
 	if !v.getReserved().contains(index) || a.isRefused() {
 		return false
 	}
-	var hello access.Hello
+	hello := access.Hello{Seed: crypt.LayerKey(a.deliverySecret), IsSuccessor: true}
 	isEarly := a.initiator.Hello.Timestamp != 0
 	if isEarly {
 		hello = access.Hello{Seed: a.initiator.Hello.Seed, IsRetry: true}
 	}
-	if isUrgent := isEarly && (!a.initiator.Hello.IsRetry || v.mustRepeatEarlyRequest(index)); !isUrgent && !v.shouldRetryReservedPortal(now, index) {
+	if isUrgent := isEarly && (!a.initiator.Hello.IsRetry || v.mustRepeatEarlyRequest(index)); !isUrgent && !v.shouldRetryReservedPortal(index) {
 		v.releaseReservedToken(now, index)
 		return false
 	}

@@ -251,6 +251,9 @@ func (f *fixture) reply(request *openedRequest, reply signaling.RegistrationRepl
 	secret := signaling.DeriveResumeSecret(&request.lighthouseKey)
 	reply.RequestID = request.RequestID
 	copy(reply.Resume[:], secret[:])
+	for index := range f.phone.visit.attachments {
+		f.phone.visit.attachments[index].needsGrant = false // A relay passes the reply to both portals, with wire.FlagRegistered.
+	}
 	f.deliver(request, signaling.Delivery{Kind: signaling.KindRegistration, Reply: reply})
 }
 

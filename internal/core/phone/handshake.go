@@ -227,7 +227,7 @@ func (v *portalConnections) establishAttachment(now clock.Time, index int, sessi
 	*a = attachment{
 		portal: a.portal, session: *session, token: handshakeResponse.Token, resetToken: handshakeResponse.ResetToken,
 		timer: clock.Never, retireTimer: clock.Never, sendTime: sendTime, receiveTime: now, isEstablished: true,
-		deliverySecret: a.initiator.Hello.FindSecret(handshakeResponse),
+		deliverySecret: a.initiator.Hello.FindSecret(handshakeResponse), needsGrant: true,
 	}
 	v.needsUpgrade, v.isAwaitingDirectoryVersion = false, false
 	v.compareClock(index, handshakeResponse)

@@ -78,6 +78,8 @@ func (v *portalConnections) applyPortalStatus(now clock.Time, index int, portalS
 func (v *portalConnections) checkAttachment(now clock.Time, index int) {
 	if a := &v.attachments[index]; a.isEstablished {
 		v.startExchange(now, index)
+	} else if timeout := a.sendTime.Add(v.estimate.getRepairTimeout()); a.initiator != nil && !a.isCookiePending && now < timeout {
+		a.timer, a.unansweredCount = min(a.timer, timeout), 1 // The response may be on its way, with the token that a request names.
 	} else if a.unansweredCount > 0 {
 		a.timer, a.unansweredCount, a.isCookiePending = now, 0, false
 	}

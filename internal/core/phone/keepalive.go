@@ -34,6 +34,9 @@ func (v *portalConnections) probeAttachment(now clock.Time, index int) {
 // transmission in the distant future, and are ignored.
 func (v *portalConnections) startExchange(now clock.Time, index int) {
 	a := &v.attachments[index]
+	if a.unansweredCount == 1 && now < a.timer {
+		a.unansweredCount = 0 // That keepalive has not timed out. On a slow link, a portal that answers would otherwise reach suspectCount.
+	}
 	a.echo, a.requestTime = a.lastEcho+1, now
 	v.estimate.overlapped &^= 1 << index
 	v.sendKeepalive(now, index)

@@ -173,6 +173,7 @@ func (v *portalConnections) handleMessage(now clock.Time, index int, incoming *a
 	if reply.HasBriefOutage {
 		v.phone.calls.probeQuietCalls(now)
 	}
+	a.needsGrant = a.needsGrant && !reply.Flags.Has(wire.FlagRegistered)
 	if reply.Flags.Has(wire.FlagRegistered) || !reply.LostPortals.IsEmpty() {
 		v.recordLostPortals(a.portal.ID, &reply.LostPortals)
 	}

@@ -55,12 +55,6 @@ func (v *portalConnections) isDelivering(index int) bool {
 	return v.phone.registration.binding.attachments.contains(index) && a.unansweredCount < suspectCount && !a.isIsolated && !a.isPortalStalling
 }
 
-// isSilent reports whether the portal at index has let a keepalive time out. On a slow link, overlapping exchanges also reach suspectCount.
-func (v *portalConnections) isSilent(now clock.Time, index int) bool {
-	a := &v.attachments[index]
-	return a.unansweredCount >= suspectCount && now.Sub(a.receiveTime) >= v.estimate.getRepairTimeout()
-}
-
 // isDelayed reports whether the attachment waits for its first handshake.
 func (a *attachment) isDelayed() bool {
 	return !a.isEstablished && a.unansweredCount == 0 && a.timer != clock.Never

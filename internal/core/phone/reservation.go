@@ -22,8 +22,8 @@ func (a *attachment) reserveToken(secret access.DeliverySecret) {
 	a.deliverySecret, a.token = secret, wire.NewToken(a.portal.ID, wire.UnknownBoot, secret.DeriveDelivery())
 }
 
-// reserveSecondToken reserves a token for an ordinary handshake that is the last one in progress. Only a successor can get that token, so
-// a response to the handshake still needs a registration.
+// reserveSecondToken reserves a token for an ordinary handshake that is the last one in progress. Only its retries can get that token, so
+// a late response to the first one still needs a registration.
 func (v *portalConnections) reserveSecondToken() {
 	for index := range v.attachments {
 		a := &v.attachments[index]
@@ -51,9 +51,9 @@ func (v *portalConnections) isReservedPortalFailed(index int) bool {
 }
 
 // shouldRetryReservedPortal reports whether the phone can wait for another handshake with the portal of the reserved token at index.
-func (v *portalConnections) shouldRetryReservedPortal(now clock.Time, index int) bool {
+func (v *portalConnections) shouldRetryReservedPortal(index int) bool {
 	other := &v.attachments[1-index]
-	return other.isEstablished && !v.isSilent(now, 1-index) && !other.isIsolated &&
+	return other.isEstablished && other.unansweredCount < suspectCount && !other.isIsolated &&
 		v.attachments[index].unansweredCount < maxReservedHandshakeCount && !v.mayReplaceReservedToken(index)
 }
 
@@ -67,5 +67,17 @@ func (v *portalConnections) releaseReservedToken(now clock.Time, index int) {
 	if v.mayReplaceReservedToken(index) {
 		v.startSuccession(now, index)
 		v.attachments[index].unansweredCount = 0 // The next portal gets the first timeout of timing.RoamHandshakeSchedule.
+	}
+}
+
+// requestLateGrants requests a grant for each proved attachment whose portal may have missed the reply to the registration, as a starting one does.
+// That attachment would stay unregistered, which shows the wake in a dump. The relays store nothing for wire.NoRedirectSerial.
+func (v *portalConnections) requestLateGrants(now clock.Time) {
+	for index := range v.attachments {
+		if a := &v.attachments[index]; a.needsGrant && a.proofState == proofConfirmed && !a.isIsolated && v.phone.HasTwoBoundPortals() {
+			a.needsGrant = false
+			v.createSuccession(index)
+			v.requestRedirect(now, index)
+		}
 	}
 }

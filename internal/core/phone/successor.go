@@ -21,7 +21,7 @@ const maxRedirectTransmissions = 5
 // maxReturnCountInDrain handshakes take at most 4 s of timing.DrainTimeout.
 const maxReturnCountInDrain = 3
 
-// succession is the state of one of a binding's two tokens since the loss of its attachment.
+// succession is the state of one of a binding's two tokens since the loss of its attachment, or a late handshake.
 type succession struct {
 	// delivery is that of the token, or zero if the next attachment needs a registration.
 	delivery uint64
@@ -56,12 +56,9 @@ func (v *portalConnections) isRedirected(index int) bool {
 	return successions != nil && successions[index].isRedirected
 }
 
-// startSuccession must precede the closing of the attachment at index.
-func (v *portalConnections) startSuccession(now clock.Time, index int) {
+// createSuccession returns the succession at index. A new one takes the token of that attachment, if the binding names it.
+func (v *portalConnections) createSuccession(index int) *succession {
 	binding, a := &v.phone.registration.binding, &v.attachments[index]
-	if !binding.attachments.contains(1 - index) {
-		return
-	}
 	if binding.successions == nil {
 		binding.successions = new([2]succession)
 	}
@@ -69,6 +66,16 @@ func (v *portalConnections) startSuccession(now clock.Time, index int) {
 	if binding.getNamed().contains(index) && s.namedPortal == 0 {
 		s.delivery, s.secret, s.namedPortal = a.token.GetDelivery(), a.deliverySecret, a.portal.ID
 	}
+	return s
+}
+
+// startSuccession must precede the closing of the attachment at index.
+func (v *portalConnections) startSuccession(now clock.Time, index int) {
+	binding, a := &v.phone.registration.binding, &v.attachments[index]
+	if !binding.attachments.contains(1 - index) {
+		return
+	}
+	s := v.createSuccession(index)
 	s.returnDeadline, s.isRequesting = 0, false
 	// Calls can fill a thin link until a portal seems silent, and the relays' entry would then show the callee's portal.
 	if a.isEstablished && v.estimate.isThin() && a.unansweredCount >= suspectCount && !v.reportedLost.contains(index) {
@@ -119,12 +126,12 @@ func (v *portalConnections) adoptSuccessor(now clock.Time, index int) bool {
 	}
 	isAway := a.portal.ID != s.namedPortal
 	// A phone that may be missing calls registers, because the leader then delivers them again.
-	mayMissCalls := !g.binding.attachments.contains(1-index) || v.isSilent(now, 1-index)
+	mayMissCalls := !g.binding.attachments.contains(1-index) || v.attachments[1-index].unansweredCount >= suspectCount
 	if a.token.GetDelivery() != s.delivery || isAway && v.isRedirected(1-index) || mayMissCalls || g.request != nil && !g.request.isCommitted {
 		s.delivery = 0
 		return false
 	}
-	g.successorCount++
+	g.successorCount = max(g.successorCount+1, wire.NoRedirectSerial+1)
 	s.serial, s.isRedirected = g.successorCount, s.isRedirected || isAway
 	v.requestRedirect(now, index)
 	return true

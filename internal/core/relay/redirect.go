@@ -63,6 +63,9 @@ func (r *Relay) recordRedirect(frame *node.Frame, down *wire.Down, successor wir
 	if !down.Flags.Has(wire.FlagRefusal) || !reply.Parse(down.Payload) || reply.Reason != wire.ReasonRedirected {
 		return true
 	}
+	if _, isKnown := r.redirects.findRedirect(successor.GetDelivery()); !isKnown && reply == wire.NewRedirectGrant(reply.Tag, wire.NoRedirectSerial) {
+		return true
+	}
 	redirect := wire.NewRedirect(successor, &reply)
 	isNew := !r.redirects.containsRedirect(redirect)
 	isAdded := r.redirects.addRedirect(redirect)

@@ -19,7 +19,7 @@ var (
 	thirdPortal   = topology.Router{ID: 5, Level: topology.Portal, Group: 1}
 	relayRouters  = [...]topology.Router{{ID: 6, Level: topology.Relay, Group: 1}, {ID: 7, Level: topology.Relay, Group: 1}}
 	movedToken    = wire.NewToken(thirdPortal.ID, boot, firstToken.GetDelivery())
-	redirectReply = (&wire.Refusal{Reason: wire.ReasonRedirected}).Append(nil)
+	redirectReply = new(wire.NewRedirectGrant(0, 1)).Append(nil)
 )
 
 // newSibling returns the relay at index of relayRouters.

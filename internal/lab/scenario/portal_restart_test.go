@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // startRegion returns a network with one region of portalCount portals. configure runs for each phone before its login.
@@ -32,7 +33,7 @@ func restartByRunbook(network *simnet.Network, portal *simnet.Router, downtime t
 	portal.Drain()
 	network.Run(timing.DrainQuietPeriod)
 	network.RunUntil(func() bool {
-		return !slices.ContainsFunc(network.Phones, func(p *simnet.Phone) bool { return slices.Contains(p.GetPortals(), portal) })
+		return !slices.ContainsFunc(network.Phones, func(p *simnet.Phone) bool { return p.IsPowered() && slices.Contains(p.GetPortals(), portal) })
 	}, timing.DrainTimeout-timing.DrainQuietPeriod)
 	portal.Crash()
 	network.Run(downtime)
@@ -66,6 +67,14 @@ func TestRollingRestartCausesNoRegistration(t *testing.T) {
 	}
 }
 
+var wakeLinks = map[string]func(*simnet.Phone){
+	"ordinary":    func(*simnet.Phone) {},
+	"wrong clock": func(p *simnet.Phone) { p.WallClockOffset = time.Minute },
+	"satellite":   func(p *simnet.Phone) { p.ExtraDelay = 300 * time.Millisecond },
+	"slow":        func(p *simnet.Phone) { p.ExtraDelay = 600 * time.Millisecond },
+	"WebSocket":   func(p *simnet.Phone) { p.UsesWebSocket = true },
+}
+
 // A second row for one wake would show a lighthouse who is in the region of the failed portal.
 func TestWakeAtAFailedPortalRegistersOnce(t *testing.T) {
 	t.Parallel()
@@ -76,15 +85,8 @@ func TestWakeAtAFailedPortalRegistersOnce(t *testing.T) {
 			network.Separate(simnet.ToNodes(portal), simnet.ToNodes(network.Phones...))
 		},
 	}
-	links := map[string]func(*simnet.Phone){
-		"ordinary":    func(*simnet.Phone) {},
-		"wrong clock": func(p *simnet.Phone) { p.WallClockOffset = time.Minute },
-		"satellite":   func(p *simnet.Phone) { p.ExtraDelay = 300 * time.Millisecond },
-		"slow":        func(p *simnet.Phone) { p.ExtraDelay = 600 * time.Millisecond },
-		"WebSocket":   func(p *simnet.Phone) { p.UsesWebSocket = true },
-	}
 	for faultName, fail := range faults {
-		for linkName, configure := range links {
+		for linkName, configure := range wakeLinks {
 			for _, delay := range []time.Duration{0, 40 * time.Second} {
 				t.Run(fmt.Sprintf("%s, %s, after %s", faultName, linkName, delay), func(t *testing.T) {
 					t.Parallel()
@@ -117,14 +119,14 @@ func TestSuccessorOfAReservedTokenReceivesCalls(t *testing.T) {
 		callee := network.Phones[0]
 		suspendPhone(t, network, callee)
 		loss := network.Drop(simnet.To(callee), selectLaterResponses())
-		version := callee.SavedVersion
+		version, redirects := callee.SavedVersion, network.Copy(isSharedRedirect)
 		callee.Wake()
 		network.WaitUntil(func() bool { return len(loss.Messages) == 5 }) // The phone then leaves the reserved portal.
 		named := callee.GetPortals()[0]
 		loss.Remove()
 		network.WaitUntil(callee.HasTwoBoundPortals)
 		require.Equal(t, version+1, callee.Version)
-		require.Positive(t, countGrantedRedirects(network))
+		require.NotEmpty(t, redirects.Messages)
 		caller := network.AddPhone("caller")
 		network.Separate(simnet.ToNodes(named), simnet.ToNodes(caller))
 		network.Register(caller)
@@ -155,11 +157,10 @@ func TestLostResponseOfARestartedPortalCausesNoRegistration(t *testing.T) {
 	requireNoNewVersions(t, network)
 }
 
-func countGrantedRedirects(network *simnet.Network) (count int) {
-	for _, spine := range network.GetLevel(topology.Spine) {
-		count += spine.GetEventCount("redirect_granted")
-	}
-	return count
+// isSharedRedirect selects the messages by which a relay passes on each redirect that it has stored.
+func isSharedRedirect(message *simnet.Message) bool {
+	var control wire.Control
+	return message.From.Level == topology.Relay && message.Class == wire.ClassControl && control.Parse(message.Data) && len(control.Redirects) > 0
 }
 
 // The only redirect in a quiet relay would show the callee's portal.
@@ -171,11 +172,12 @@ func TestLostHandshakesOfAWakeCauseNoRedirect(t *testing.T) {
 			p := network.Phones[0]
 			suspendPhone(t, network, p)
 			loss := network.Drop(simnet.To(p), selectLaterResponses()).Limit(lostCount)
+			redirects := network.Copy(isSharedRedirect)
 			p.Wake()
 			network.Run(30 * time.Second)
 			require.Len(t, loss.Messages, lostCount)
 			require.True(t, p.HasTwoBoundPortals())
-			require.Zero(t, countGrantedRedirects(network), "clock offset %s, %d lost", wallClockOffset, lostCount)
+			require.Empty(t, redirects.Messages, "clock offset %s, %d lost", wallClockOffset, lostCount)
 		}
 	}
 }
@@ -192,4 +194,33 @@ func TestPhoneRegistersAfterAnOutageWhicheverPortalAnswersFirst(t *testing.T) {
 	network.WaitUntil(p.IsCallable)
 	lostResponses.Remove()
 	require.True(t, network.RunUntil(p.IsOffline, 30*time.Second))
+}
+
+func TestWakesDuringARollingRestartRegisterOnce(t *testing.T) {
+	t.Parallel()
+	for _, portalCount := range []int{2, 4} {
+		for name, configure := range wakeLinks {
+			t.Run(fmt.Sprintf("%d portals, %s", portalCount, name), func(t *testing.T) {
+				t.Parallel()
+				network := startRegion(t, portalCount, 40, configure)
+				versions := map[*simnet.Phone]uint64{}
+				for _, p := range network.Phones {
+					suspendPhone(t, network, p)
+					versions[p] = p.SavedVersion
+				}
+				for index, p := range network.Phones {
+					network.Schedule(time.Duration(index*portalCount)*200*time.Millisecond, p.Wake)
+				}
+				for _, portal := range network.GetLevel(topology.Portal) {
+					restartByRunbook(network, portal, 2*time.Second)
+				}
+				network.Run(timing.MaxReplacementDelay)
+				for _, p := range network.Phones {
+					require.Equal(t, versions[p]+1, p.Version, "%s has registered again", p.Name)
+					require.True(t, p.HasTwoBoundPortals(), p.Name)
+					requireOnlyUsedAttachments(t, network, p)
+				}
+			})
+		}
+	}
 }

@@ -31,6 +31,9 @@ func (r *Redirect) MayReplace(existing *Redirect) bool {
 // redirectPaddingSize zeros are no phone-lighthouse envelope, and let a portal accept the frame.
 const redirectPaddingSize = 63
 
+// NoRedirectSerial requests a grant that only marks an attachment as registered. Relays add no redirect for it.
+const NoRedirectSerial = 0
+
 // NewRedirectRequest returns the ClassInCall message that a spine answers itself, with NewRedirectGrant.
 func NewRedirectRequest(serial uint8) SpineUplink {
 	return SpineUplink{Payload: append(make([]byte, redirectPaddingSize, redirectPaddingSize+1), serial)}
