@@ -49,3 +49,4 @@ In the deterministic simulation, with 5,000 attempts for each row. Each rings, a
 
 The ledger of a call between sleeping phones rose from 43.0 to 44.5 access packets. An answer of 5,800 bytes to a caller at 10 kbit/s takes 13.4 s in the median, and took 12.1 s.
 An access link that fails for the whole time from 4 to 8 s after a handshake now loses an attachment that has carried no packet, and the phone replaces it.
+It [keeps the other one](bugs/gap-after-wake-discards-proven-attachment.md).

@@ -85,10 +85,11 @@ func (v *portalConnections) getQueueDrainTime(a *attachment) clock.Time {
 
 // shouldKeepSilentPortal reports whether a new handshake would gain nothing. An overloaded portal drops
 // keepalives and defers handshakes, but still delivers. It therefore stays while the binding depends on it
-// alone, or while the other portal answers and the region has no third.
+// alone, or while the other portal answers and the region has no third. Of two silent portals, the one with the better proof stays.
 func (v *portalConnections) shouldKeepSilentPortal(index int) bool {
 	bound, portalCount := v.phone.registration.binding.attachments, len(getPortals(v.phone.directory, v.region))
 	return bound == 1<<index && portalCount > 1 ||
+		bound == bothAttachments && v.attachments[1-index].unansweredCount >= suspectCount && v.hasBetterProof(index) ||
 		bound == bothAttachments && portalCount == 2 && v.attachments[1-index].unansweredCount <= 1
 }
 

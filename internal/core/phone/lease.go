@@ -19,6 +19,8 @@ type keepaliveSchedule struct {
 	standbyIndex uint8
 	// owedLeases holds the attachments whose next packet must carry a lease. getOwedLeaseTime bounds the wait for one.
 	owedLeases attachmentSet
+	// firstLeased holds the attachment that got its first lease while the other had none.
+	firstLeased attachmentSet
 }
 
 func (s *keepaliveSchedule) getInterval() time.Duration {
@@ -43,6 +45,10 @@ func (v *portalConnections) renewLease(now clock.Time, index int, request *acces
 	request.Lease.Seconds = v.drawLease(now)
 	if a.proofState == proofUnsent {
 		a.proofState = proofSent
+		v.schedule.firstLeased &^= 1 << index
+		if v.attachments[1-index].proofState == proofUnsent {
+			v.schedule.firstLeased = 1 << index
+		}
 	}
 }
 

@@ -15,6 +15,9 @@ import (
 // maxProofCopyCount leases cover the time from timing.ProofDelay to the end of the initial lease.
 const maxProofCopyCount = uint8((timing.InitialLeaseDuration - timing.ProofDelay) / timing.ProofInterval)
 
+// maxSilentProofCopyCount leases cover the longest gap of coverage that a proven attachment can outlast.
+const maxSilentProofCopyCount = uint8(timing.MaxLeaseDuration / timing.ProofInterval)
+
 // proofState is what the phone knows about the lease that a portal has for an established attachment.
 type proofState uint8
 
@@ -59,11 +62,13 @@ func (v *portalConnections) advanceProofs(now clock.Time) {
 	}
 	for index := range v.attachments {
 		switch a := &v.attachments[index]; {
-		case a.proofState == proofConfirmed || a.proofState == proofRequested && a.proofCopyCount == maxProofCopyCount:
+		case a.proofState == proofConfirmed || a.proofState == proofRequested && a.proofCopyCount >= v.getProofCopyLimit(index):
 			continue
 		case a.proofState == proofRequested:
 			a.proofCopyCount++
-			v.sendEmpty(now, index, access.RepairPolicy{})
+			if a.proofCopyCount <= maxProofCopyCount || now.Sub(v.getReceiveTime()) >= timing.InitialLeaseDuration {
+				v.sendEmpty(now, index, access.RepairPolicy{})
+			}
 		case a.proofState == proofWithdrawn && v.phone.registration.hasRecentSuspension(now):
 			v.sendEmpty(now, index, access.RepairPolicy{})
 		case a.proofState == proofSent && a.isRefreshDue:
@@ -74,6 +79,23 @@ func (v *portalConnections) advanceProofs(now clock.Time) {
 		}
 		v.proofTimer = now.Add(timing.ProofInterval)
 	}
+}
+
+// getProofCopyLimit returns how many leases accompany the exchange at index. Unless the other attachment is proven, the binding may lead
+// nowhere. The leases then continue while the link is silent, so that the first one after a gap of coverage draws the portal's reset.
+func (v *portalConnections) getProofCopyLimit(index int) uint8 {
+	bound := v.phone.registration.binding.attachments
+	if !bound.contains(index) || bound.contains(1-index) && v.attachments[1-index].proofState == proofConfirmed {
+		return maxProofCopyCount
+	}
+	return maxSilentProofCopyCount
+}
+
+// hasBetterProof reports whether the attachment at index is more likely than the other to have outlasted a silence. The acknowledgment of a
+// wake's reply proves one attachment, although no portal confirms that.
+func (v *portalConnections) hasBetterProof(index int) bool {
+	mayBeProven := v.attachments[index].proofState == proofConfirmed || v.schedule.firstLeased.contains(index)
+	return mayBeProven && v.attachments[1-index].proofState != proofConfirmed
 }
 
 // hasRecentSuspension reports whether the phone awaits the reply to a suspension that it has first sent within timing.ProofDelay.
