@@ -156,6 +156,7 @@ func (v *portalConnections) handleMessage(now clock.Time, index int, incoming *a
 		a.sender.HandleAcknowledgment(now, &v.phone.host.pool, v.estimate.getRepairPolicy(), incoming.Acknowledgment)
 		if a.sender.IsIdle() {
 			a.confirmProof(proofSent)
+			v.phone.startRenewalTimeout(now, index)
 		}
 		v.transmitFrames(now, a)
 	}

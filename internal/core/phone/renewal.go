@@ -19,6 +19,8 @@ type renewal struct {
 	// payload is the wire.SpineEnvelope.
 	payload  []byte
 	deadline clock.Time
+	// isAcknowledged is set once a portal has acknowledged a transmission.
+	isAcknowledged bool
 }
 
 // StartRenewal requests the successor of Config.Certificate, and replaces any earlier request. EventCertified reports a success.
@@ -28,7 +30,7 @@ func (p *Phone) StartRenewal(now clock.Time) error {
 	if p.GetState() != StateRegistered || p.registration.binding.attachments == 0 || len(spines) == 0 {
 		return ErrNotRegistered
 	}
-	r := &renewal{deadline: now.Add(max(timing.RenewalTimeout, v.estimate.getPathTimeout()))}
+	r := &renewal{deadline: now.Add(timing.SuspendRenewalTimeout)}
 	r.route.attachments, r.timer, r.leavesHome = p.registration.binding.attachments, now, v.isAtHome()
 	lighthouse := getLighthouseKey(p.directory, identity.Address{ID: p.config.PrivateKey.GetID(), Home: topology.GlobalHome})
 	request := enrollment.Request{IsRenewal: true, Certificate: p.config.Certificate, NewMember: p.config.Certificate.GetAddress()}
@@ -62,6 +64,14 @@ func (p *Phone) advanceRenewal(now clock.Time) {
 	default:
 		via := p.visit.startTransmission(now, &r.retransmitter, r.route.attachments, timing.RegistrationSchedule)
 		p.visit.sendFrame(now, via, &r.route, wire.ClassRegister, r.payload)
+	}
+}
+
+// startRenewalTimeout must follow the acknowledgment of all frames of the attachment at index. Until then, the request may wait in the queue of a thin link.
+func (p *Phone) startRenewalTimeout(now clock.Time, index int) {
+	if r, e := p.renewal, &p.visit.estimate; r != nil && !r.isAcknowledged && int(r.attachmentIndex) == index {
+		r.isAcknowledged = true
+		r.deadline = min(r.deadline, now.Add(max(timing.RenewalTimeout, e.getPathTimeout()-e.getMinRoundTrip())))
 	}
 }
 

@@ -19,8 +19,9 @@ const (
 
 	// EnrollmentTimeout bounds one attempt to obtain a certificate, with the download of the directory.
 	EnrollmentTimeout = 2 * time.Minute
-	// RenewalTimeout ends the request for a renewal, unless the path needs longer for one reply. A wake that a call has caused can start it.
-	RenewalTimeout = 5 * time.Second
+	// RenewalTimeout ends the request for a renewal after a portal has acknowledged it, unless the path needs longer for one reply. A wake that a
+	// call has caused can start it.
+	RenewalTimeout = 4500 * time.Millisecond
 	// RenewalRetryInterval is the longest mean time from a request without a result to the next.
 	RenewalRetryInterval = 15 * time.Minute
 	// SuspendRenewalTimeout is the longest time for which a renewal, or the return from unlisted portals, delays a suspension.
