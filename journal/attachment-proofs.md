@@ -19,6 +19,7 @@ A keepalive does that after 4 s, so a short wake sends none. At a round trip of 
 A lost detach left a proven attachment, and repeated calls then raised the count. Two copies of the detach share a burst of losses, and an acknowledged one delays each suspension by a round trip.
 The phone now shortens both leases when it starts to suspend. The suspension's own frame carries one, and its reply confirms it. The other portal needs two losses a round trip apart.
 Only the first transmission does this, because short leases during an outage would show the phones of one lighthouse group.
+That lease [depends on the round trip](bugs/lost-detach-marks-slow-callee.md), and a slow link also repeats the detach.
 
 ## The repair policy
 

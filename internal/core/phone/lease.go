@@ -39,7 +39,7 @@ func (v *portalConnections) renewLease(now clock.Time, index int, request *acces
 	a := &v.attachments[index]
 	v.schedule.owedLeases &^= 1 << index
 	if a.proofState == proofWithdrawn {
-		request.Lease.Seconds = uint8(timing.InitialLeaseDuration / time.Second)
+		request.Lease.Seconds = uint8(v.getWithdrawnLeaseDuration() / time.Second)
 		return
 	}
 	request.Lease.Seconds = v.drawLease(now)

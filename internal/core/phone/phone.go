@@ -171,8 +171,10 @@ func (p *Phone) LeaveNetwork() { p.visit.closeAttachments() }
 
 // LeavePortals is LeaveNetwork for a phone that keeps its address, and so can tell its portals to erase the attachments.
 func (p *Phone) LeavePortals() {
-	for index := range p.visit.attachments {
-		p.visit.sendDetach(index)
+	for range p.visit.getDetachCopyCount() {
+		for index := range p.visit.attachments {
+			p.visit.sendDetach(index)
+		}
 	}
 	p.LeaveNetwork()
 }

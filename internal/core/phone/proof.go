@@ -18,6 +18,9 @@ const maxProofCopyCount = uint8((timing.InitialLeaseDuration - timing.ProofDelay
 // maxSilentProofCopyCount leases cover the longest gap of coverage that a proven attachment can outlast.
 const maxSilentProofCopyCount = uint8(timing.MaxLeaseDuration / timing.ProofInterval)
 
+// slowDetachCopyCount is the number of detaches that each portal gets on a slow link.
+const slowDetachCopyCount = 3
+
 // proofState is what the phone knows about the lease that a portal has for an established attachment.
 type proofState uint8
 
@@ -103,14 +106,20 @@ func (g *registration) hasRecentSuspension(now clock.Time) bool {
 	return g.state == StateSuspending && g.pushState.transmissionCount > 0 && now.Sub(g.pushState.startTime) < timing.ProofDelay
 }
 
+// getWithdrawnLeaseDuration grows with the round trip, so that a suspension usually ends before the phone must repeat that lease.
+func (v *portalConnections) getWithdrawnLeaseDuration() time.Duration {
+	roundTrip := max(v.estimate.roundTrip, v.estimate.fullSizeRoundTrip)
+	return min(timing.MinWithdrawnLeaseDuration+roundTrip.Round(time.Second), timing.InitialLeaseDuration)
+}
+
 // withdrawProofs precedes the first transmission of a suspension, through the attachment at viaIndex. It shortens both leases to
-// timing.InitialLeaseDuration, so that a lost detach leaves no attachment. A phone that stays awake proves them again.
+// getWithdrawnLeaseDuration, so that a lost detach leaves no attachment. A phone that stays awake proves them again.
 func (v *portalConnections) withdrawProofs(now clock.Time, viaIndex int) {
 	if v.attachments[0].proofState == proofConfirmed && v.attachments[1].proofState == proofConfirmed {
 		v.proofTimer = 0
 	}
 	// The shorter lease may be lost, so the timer of an earlier short one stays, and repeats it.
-	v.proofTimer = min(v.getProofTimer(), now.Add(timing.ProofDelay))
+	v.proofTimer = min(v.getProofTimer(), now.Add(min(v.getWithdrawnLeaseDuration()-timing.WithdrawnLeaseMargin, timing.ProofDelay)))
 	for index := range v.attachments {
 		a := &v.attachments[index]
 		if !a.isEstablished {
@@ -122,4 +131,13 @@ func (v *portalConnections) withdrawProofs(now clock.Time, viaIndex int) {
 			v.sendEmpty(now, index, access.RepairPolicy{})
 		}
 	}
+}
+
+// getDetachCopyCount returns how often a departing phone sends each detach. On a slow link, a wake and its withdrawn lease together last longer than
+// a portal may show a call.
+func (v *portalConnections) getDetachCopyCount() int {
+	if v.estimate.getRepairTimeout() > timing.MaxUnduplicatedTimeout {
+		return slowDetachCopyCount
+	}
+	return 1
 }

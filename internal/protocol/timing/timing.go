@@ -41,6 +41,10 @@ const (
 	ProofDelay = 4 * time.Second
 	// ProofInterval separates the further leases until the reply, so that a link with a long timeout can lose several.
 	ProofInterval = time.Second
+	// MinWithdrawnLeaseDuration, plus the access round trip, is the lease of a phone that is suspending. A lost detach leaves the rest of it.
+	MinWithdrawnLeaseDuration = 4 * time.Second
+	// WithdrawnLeaseMargin is what remains of that lease when the phone starts to repeat it.
+	WithdrawnLeaseMargin = 3 * ProofInterval
 	// AwaitedDeliveryInterval is the least time, and half the longest, for which a portal expects the handshake that a registration has named.
 	AwaitedDeliveryInterval = 5 * time.Second
 	// MaxLeaseDuration is LeaseGracePeriod plus the sum of KeepaliveIntervals.

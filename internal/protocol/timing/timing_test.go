@@ -52,6 +52,7 @@ func TestOrderingConstraints(t *testing.T) {
 		{"a phone notices the loss of a portal that answers every other keepalive", 2 * KeepaliveInterval, MaxKeepaliveInterval},
 		{"a portal grants every lease that a phone draws", LeaseGracePeriod + sumIntervals(KeepaliveIntervals), MaxLeaseDuration + time.Nanosecond},
 		{"an unproven attachment is erased within the time for which a wake may show", InitialLeaseDuration + AttachmentSweepInterval, 10 * time.Second},
+		{"a lost detach after an unanswered renewal is erased within that time", RenewalTimeout + MinWithdrawnLeaseDuration + AttachmentSweepInterval, 10 * time.Second},
 		{"a policy is erased within the time for which its frame may show", CoreLifetime + RepairPolicyLifetime, 10 * time.Second},
 		{"an attachment outlasts the replays of its initiation", 2 * InitiationWindow, InitialLeaseDuration + time.Nanosecond},
 		{"four proofs precede the end of the first lease on the slowest link", max(ProofDelay, MaxRoundTrip) + 3*ProofInterval, InitialLeaseDuration},

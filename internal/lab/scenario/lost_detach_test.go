@@ -1,0 +1,85 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
+)
+
+// wakeByCancelledCall returns a phone with roundTrip that a call has woken. Its caller has just cancelled that call.
+func wakeByCancelledCall(t *testing.T, roundTrip time.Duration) (network *simnet.Network, bob *simnet.Phone) {
+	network, alice, bob := startSixPortalPair(t, roundTrip, 0)
+	suspendPhone(t, network, bob)
+	network.Run(traceLifetime)
+	call := alice.Call(bob)
+	network.WaitUntil(bob.IsPowered)
+	require.NoError(t, call.Cancel())
+	return network, bob
+}
+
+// requireNoAttachmentAfterCall suspends a phone that a cancelled call has woken, and drops the first lossCount detaches to each portal. The call's
+// end precedes the check by traceLifetime.
+func requireNoAttachmentAfterCall(t *testing.T, roundTrip, suspensionDelay time.Duration, lossCount int) {
+	network, bob := wakeByCancelledCall(t, roundTrip)
+	checkTime := network.GetTime() + traceLifetime
+	network.WaitUntil(bob.IsRegistered)
+	network.Run(suspensionDelay)
+	var losses []*simnet.Rule
+	for _, portal := range bob.GetPortals() {
+		losses = append(losses, network.Drop(simnet.From(bob), simnet.To(portal), hasSizeOfDetach).Limit(lossCount))
+	}
+	suspendPhone(t, network, bob)
+	require.Less(t, network.GetTime(), checkTime)
+	network.Run(checkTime - network.GetTime())
+	for _, loss := range losses {
+		require.True(t, loss.HasMatched())
+	}
+	for _, portal := range network.GetLevel(topology.Portal) {
+		count, _ := portal.CountAttachments(bob)
+		require.Zero(t, count, "a portal shows the callee")
+	}
+}
+
+func TestLostDetachDoesNotProlongTheTraceOfACall(t *testing.T) {
+	t.Parallel()
+	runCase := newSweep(t)
+	for _, test := range []struct {
+		roundTrip, suspensionDelay time.Duration
+		lossCount                  int
+	}{
+		{60 * time.Millisecond, timing.RenewalTimeout, 3},
+		{600 * time.Millisecond, 0, 3},
+		{1200 * time.Millisecond, 0, 1},
+		{1500 * time.Millisecond, 0, 2},
+	} {
+		runCase(fmt.Sprintf("round trip %s, %d lost", test.roundTrip, test.lossCount), func(t *testing.T) {
+			t.Parallel()
+			requireNoAttachmentAfterCall(t, test.roundTrip, test.suspensionDelay, test.lossCount)
+		})
+	}
+}
+
+func TestLossOfAllDetachesOnASlowLinkDoesNotProlongTheTraceOfACall(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "a portal shows the callee", func(t *testing.T) { requireNoAttachmentAfterCall(t, 1500*time.Millisecond, 0, 3) })
+}
+
+func TestWakeOfAKilledPhoneLeavesOnlyItsOwnAttachments(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "attachments and registered ones", func(t *testing.T) {
+		network, bob := wakeByCancelledCall(t, 60*time.Millisecond)
+		network.Run(traceLifetime)
+		bob.PowerOff()
+		bob.Wake()
+		network.WaitUntil(bob.IsRegistered)
+		network.Run(traceLifetime)
+		requireOnlyUsedAttachments(t, network, bob)
+	})
+}
