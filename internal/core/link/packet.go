@@ -17,8 +17,8 @@ import (
 //
 //	link index u16 | packet number u32 | encrypted(header | optional fields | frames | zeros) | tag
 const (
-	// Version is the version of the link protocol.
-	Version = 4
+	// Version is the version of the link protocol, and of all that routers send each other by it.
+	Version = 5
 	// MaxPacketSize fits the minimum MTU of IPv6, 1,280 bytes. Larger packets would save at most 2% of an
 	// uplink, so a link does not search for them (journal/link-packet-size.md).
 	MaxPacketSize = 1232

@@ -131,8 +131,8 @@ func TestEitherEndRejectsBadCredentials(t *testing.T) {
 func TestStrangerReceivesNothing(t *testing.T) {
 	f := newFixture(t)
 	for request, expected := range map[string]error{
-		"\x16\x03\x01\x00": errMalformedMessage, "\x80\x03\x00\x00": errOlderVersion, "\x80\x05\x00\x00": errNewerVersion,
-		"POST": errMalformedMessage, "\x80\x04\x00\x00": errWrongListenerKey,
+		"\x16\x03\x01\x00": errMalformedMessage, "\x80\x04\x00\x00": errOlderVersion, "\x80\x06\x00\x00": errNewerVersion,
+		"POST": errMalformedMessage, "\x80\x05\x00\x00": errWrongListenerKey,
 	} {
 		results := f.acceptHandshake(f.newConnector(f.spine, time.Hour, f.relay))
 		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", f.spine.Address)

@@ -3,7 +3,7 @@
 //
 // # Format
 //
-// The handshake is Noise_XK_25519_ChaChaPoly_SHA256 with the prologue mist-link/4 and the routers' certified keys in
+// The handshake is Noise_XK_25519_ChaChaPoly_SHA256 with the prologue mist-link/5 and the routers' certified keys in
 // X25519 form. Each message starts with the bytes 80 04 and a 2-byte length. The third message and one reply carry
 // optional fields and each end's Unix time (8), link index (2), X25519 key share (32) and certificate. A peer is
 // accepted only if the signed view lists its key. A client that does not know the listener's key receives nothing, and
