@@ -33,6 +33,8 @@ type Call struct {
 	firstID    CallID
 	peer       Peer
 	isCallback bool
+	// ringTime is set for an incoming call.
+	ringTime clock.Time
 
 	ringing, decided, done chan struct{}
 	// released is closed when the peer knows of the end, or the core has given up telling it.

@@ -30,9 +30,18 @@ var (
 // Until the request has ended, the phone keeps a copy in memory, with which it restores the request at a hotline that has lost its
 // disk. The profile has no copy, because it would show the request on a seized device.
 func (p *Phone) RequestCallback(ctx context.Context, address Address) error {
+	pending := &callbackRequest{address: address, startTime: clock.Now()}
+	p.mutex.Lock()
+	p.hotline.callbackRequests = append(p.hotline.callbackRequests, pending)
+	p.mutex.Unlock()
+	defer func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.hotline.callbackRequests = slices.DeleteFunc(p.hotline.callbackRequests, func(other *callbackRequest) bool { return other == pending })
+	}()
 	for {
 		result := make(chan error, 1)
-		err := p.runAwake(ctx, timing.MaxAttempt, func(now clock.Time) error { return p.startCallbackRequest(now, address, result) })
+		err := p.runAwake(ctx, timing.MaxAttempt, func(now clock.Time) error { return p.startCallbackRequest(now, pending, result) })
 		if err != nil {
 			return err
 		}
@@ -52,7 +61,30 @@ func (p *Phone) RequestCallback(ctx context.Context, address Address) error {
 	}
 }
 
-func (p *Phone) startCallbackRequest(now clock.Time, address Address, result chan<- error) error {
+// callbackRequest is one call of RequestCallback. Its callback can ring before the verdict, which waits for the hotline's standby.
+type callbackRequest struct {
+	address   Address
+	startTime clock.Time
+	// isEnded prevents a repetition and a receipt, each of which could revive the request. Phone.mutex guards it.
+	isEnded bool
+}
+
+// endCallbackRequests follows the rejection or the connection of a call that began at startTime. A later request outlasts it.
+func (p *Phone) endCallbackRequests(address Address, startTime clock.Time) {
+	for _, pending := range p.hotline.callbackRequests {
+		pending.isEnded = pending.isEnded || pending.address == address && pending.startTime <= startTime
+	}
+	if r := p.hotline.receipts[address]; r != nil && r.requestTime <= startTime {
+		delete(p.hotline.receipts, address)
+	}
+}
+
+func (p *Phone) startCallbackRequest(now clock.Time, pending *callbackRequest, result chan<- error) error {
+	if pending.isEnded {
+		result <- nil
+		return nil
+	}
+	address := pending.address
 	request := hotline.Message{Kind: hotline.KindCallbackRequest, Data: []byte{1}}
 	var call *Call
 	if index := slices.IndexFunc(p.hotline.queuedCalls, func(call *Call) bool { return call.peer.Address == address }); index >= 0 {
@@ -65,8 +97,8 @@ func (p *Phone) startCallbackRequest(now clock.Time, address Address, result cha
 		if err == nil && reply.Verdict != hotline.VerdictAccepted {
 			err = ErrCallbacksFull
 		}
-		if err == nil {
-			p.keepReceipt(now, address, reply.Data)
+		if err == nil && !pending.isEnded {
+			p.keepReceipt(now, pending, reply.Data)
 		}
 		if err == nil && call != nil && call.queue != nil {
 			call.endInQueue(now, OutcomeRejected, ReasonCallbackRequested)
@@ -78,7 +110,8 @@ func (p *Phone) startCallbackRequest(now clock.Time, address Address, result cha
 
 // receipt is a phone's copy of its callback request, which only the hotline can read.
 type receipt struct {
-	data []byte
+	data        []byte
+	requestTime clock.Time
 	// sendTime is clock.Never while the receipt is in flight.
 	sendTime clock.Time
 	interval time.Duration
@@ -90,12 +123,12 @@ func (r *receipt) scheduleSend(now clock.Time) {
 	r.sendTime = now.Add(r.interval - rand.N(r.interval/2))
 }
 
-func (p *Phone) keepReceipt(now clock.Time, address Address, data []byte) {
+func (p *Phone) keepReceipt(now clock.Time, request *callbackRequest, data []byte) {
 	if p.hotline.receipts == nil {
 		p.hotline.receipts = map[Address]*receipt{}
 	}
-	p.hotline.receipts[address] = &receipt{data: bytes.Clone(data)}
-	p.hotline.receipts[address].scheduleSend(now)
+	p.hotline.receipts[request.address] = &receipt{data: bytes.Clone(data), requestTime: request.startTime}
+	p.hotline.receipts[request.address].scheduleSend(now)
 }
 
 // advanceReceipts returns each receipt that is due to its hotline. It never wakes the phone.

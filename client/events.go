@@ -55,7 +55,7 @@ func (p *Phone) handleRing(now clock.Time, event *phone.Event) {
 		return
 	}
 	call := p.addCall(event.Call, newPeer(event.Caller))
-	call.description, call.isUnanswered, call.isCallback = event.Data, true, isCallback
+	call.description, call.isUnanswered, call.isCallback, call.ringTime = event.Data, true, isCallback, now
 	if referral := event.Caller.Referral; referral != nil {
 		call.recordReferredRing(hotline.ParseNote(referral.Note))
 	}
@@ -127,7 +127,7 @@ func (c *Call) setResult(result Result) {
 		c.recordReferredResult()
 	}
 	if c.isCallback && result.Reason == ReasonDeclined {
-		delete(c.phone.hotline.receipts, c.peer.Address)
+		c.phone.endCallbackRequests(c.peer.Address, c.ringTime)
 	}
 	close(c.decided)
 }

@@ -23,6 +23,8 @@ type hotlineState struct {
 	operator    operator
 	// receipts holds that of each hotline's pending callback.
 	receipts map[Address]*receipt
+	// callbackRequests holds those that wait for a verdict.
+	callbackRequests []*callbackRequest
 }
 
 // CreateReferral returns the data with which a hotline lets one caller reach operator, once and without learning its address.

@@ -256,7 +256,7 @@ func (p *Phone) handleReportVerdict(now clock.Time, report hotline.Report, verdi
 	if saved.State == OperatorSignedOut {
 		o.refreshTime = clock.Never
 	}
-	saved.IsConfirmed = report.Presence == presences[saved.State]
+	saved.IsConfirmed = report.Presence == presences[saved.State] && !o.isLoggingOut
 	p.saveOperator(saved)
 }
 
@@ -283,7 +283,9 @@ func (p *Phone) reportLogout(ctx context.Context) (hasReported bool) {
 	o := &p.hotline.operator
 	_ = p.runStep(func(now clock.Time) error { // The logout reports a closed phone.
 		if hasReported = presences[p.store.state.Operator.State] != hotline.PresenceSignedOut && p.getState() == lifecycle.StateOnline; hasReported {
-			o.isLoggingOut = true
+			saved := p.store.state.Operator
+			o.isLoggingOut, saved.IsConfirmed = true, false // The hotline will have another state until the next report.
+			p.saveOperator(saved)
 			p.startClosingReport(now)
 		}
 		return nil

@@ -55,9 +55,10 @@ type queue struct {
 }
 
 type operatorAttempt struct {
-	id      phone.CallID
-	serial  uint64
-	hasRung bool
+	id        phone.CallID
+	serial    uint64
+	hasRung   bool
+	startTime clock.Time
 }
 
 // GetQueueStatus returns the call's status in the queue of a hotline, and a channel that is closed at its next change.
@@ -201,7 +202,7 @@ func (c *Call) callOperator(now clock.Time, status *hotline.Message) {
 		c.sendToHotline(now, hotline.Message{Kind: hotline.KindResult, Serial: status.Serial, Result: hotline.ResultNetworkFailure})
 		return
 	}
-	c.queue.attempt = &operatorAttempt{id: id, serial: status.Serial}
+	c.queue.attempt = &operatorAttempt{id: id, serial: status.Serial, startTime: now}
 	c.sendToHotline(now, hotline.Message{Kind: hotline.KindDialing, Serial: status.Serial})
 	for _, message := range c.invitation.messages {
 		_ = c.phone.core.SendMessage(now, id, message) // It fails only after a local refusal, whose event follows.
@@ -220,7 +221,7 @@ func (c *Call) handleOperatorEvent(now clock.Time, event *phone.Event) {
 		return
 	}
 	if !c.invitation.isWithheld { // The call has taken the position of any callback request, which its answer ends.
-		delete(c.phone.hotline.receipts, c.peer.Address)
+		c.phone.endCallbackRequests(c.peer.Address, attempt.startTime)
 	}
 	c.leaveQueue(now)
 	c.setCoreID(attempt.id)

@@ -78,14 +78,16 @@ func (h *Hotline) adoptBook(book *contacts.Book) {
 	if reflect.DeepEqual(book, h.policy.book) {
 		return
 	}
+	var editTime time.Time // The first book has the edits of the whole time in which the instance was stopped.
+	if h.policy.book != nil {
+		editTime = time.Now()
+	}
 	h.policy.book = book
 	values := h.keys.listSettings(book)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.publishChanges(h.table.ReplaceSettings(time.Now(), values))
-	h.isBlocked = func(address string) bool {
-		return address == "" && book.IgnoresWithheld() || values[h.keys.deriveBlockName(address)] != ""
-	}
+	h.publishChanges(h.table.ReplaceSettings(time.Now(), editTime, values))
+	h.isBlocked = func(address string) bool { return values[h.keys.deriveBlockName(address)] != "" }
 	if h.queue != nil {
 		h.queue.SetBlocks(h.isBlocked)
 	}
@@ -139,5 +141,6 @@ func (h *Hotline) mergeSettings(records []queue.Record) (others []queue.Record, 
 	h.publishChanges(changes)
 	h.mutex.Unlock()
 	h.adoptBook(edited)
+	h.config.Logger.Info("applied the other instance's blocks and rule for withheld callers")
 	return others, nil
 }

@@ -55,8 +55,8 @@ type follower struct {
 
 // standBy follows the active instance, and returns nil once this one holds the identity.
 //
-// It takes over only if that instance has not answered a call, while the hotline's lighthouses have refused a Resume just before
-// and after it. An outage of this machine's network or of those lighthouses therefore displaces nobody.
+// It takes over only if that instance has not answered a call, while the lighthouses of both profiles have responded just before
+// and after it. An outage of this machine's network or of either group therefore displaces nobody.
 func (h *Hotline) standBy(ctx context.Context, wasActive bool) error {
 	f := &follower{Hotline: h}
 	if wasActive { // The other instance has just been alive, and may be distant.
@@ -71,8 +71,13 @@ func (h *Hotline) standBy(ctx context.Context, wasActive bool) error {
 			}
 		}
 		startTime := time.Now()
+		canDial := f.checkStandbyRegistration(ctx)
 		if err := h.phone.Resume(ctx); !errors.Is(err, client.ErrSuperseded) {
 			return err
+		}
+		if !canDial {
+			sleep(ctx, timing.ReplicationHeartbeat)
+			continue
 		}
 		f.checkDurations = [2]time.Duration{f.checkDurations[1], time.Since(startTime)}
 		if f.followActiveInstance(ctx) {
@@ -82,6 +87,13 @@ func (h *Hotline) standBy(ctx context.Context, wasActive bool) error {
 			return err
 		}
 	}
+}
+
+// checkStandbyRegistration reports whether the lighthouses of the standby profile respond. Without them a call only times out.
+func (f *follower) checkStandbyRegistration(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, timing.MaxStandbyTimeout)
+	defer cancel()
+	return f.standbyPhone.CheckRegistration(ctx) == nil
 }
 
 func (f *follower) endSilentCall() {
@@ -160,6 +172,9 @@ func (f *follower) takeOver(ctx context.Context) error {
 	checkTimeout := timing.StandbyTimeout/2 + 2*slices.Min(f.checkDurations[:])
 	checkCtx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
+	if !f.checkStandbyRegistration(checkCtx) {
+		return context.DeadlineExceeded
+	}
 	if err := f.phone.Resume(checkCtx); !errors.Is(err, client.ErrSuperseded) {
 		return err
 	}

@@ -100,6 +100,14 @@ func (q *Queue) listPendingRecords(address string) (records []CallbackRecord) {
 	return records
 }
 
+// isDuplicate reports whether the member of the callback r is served by another request, to which another instance has given its key.
+// The retry delay of an earlier request does not hold back one with fewer attempts.
+func (q *Queue) isDuplicate(r *request) bool {
+	return slices.ContainsFunc(q.requests, func(other *request) bool {
+		return other.address == r.address && (other.key < r.key && other.attemptCount <= r.attemptCount || other.isRinging || other.session != 0)
+	})
+}
+
 func (q *Queue) writeCallback(now time.Time, record CallbackRecord) *request {
 	q.writeRecord(Record{Callback: &record})
 	return q.loadRequest(now, record.Key)
@@ -154,26 +162,32 @@ func (q *Queue) startCallback(now time.Time, r *request, o *operator) {
 }
 
 // HandleCallbackResult follows each EffectCallback. The result applies only to the requests that were confirmed before that effect.
+// Those include the records of other terms that were merged during the ring: only the latest term receives any records.
 func (q *Queue) HandleCallbackResult(now time.Time, effect Effect, result CallbackResult) {
 	r := q.findRequest(effect.Key)
 	if r != nil {
 		r.isRinging = false
-		if result == CallbackAccepted || result == CallbackNetworkFailure || !r.hasRecordOutside(effect.records) {
-			r.retryTime = now.Add(timing.CallbackRetryDelay)
+	}
+	records := slices.DeleteFunc(q.listPendingRecords(effect.Address), func(record CallbackRecord) bool { return record.Term == q.term })
+	records = append(records, effect.records...)
+	first := q.findCallback(effect.Address) // It differs from r if a merge has added an earlier key.
+	for _, served := range []*request{r, first} {
+		if served != nil && (result == CallbackAccepted || result == CallbackNetworkFailure || !served.hasRecordOutside(records)) {
+			served.retryTime = now.Add(timing.CallbackRetryDelay)
 		}
 	}
 	switch {
 	case result == CallbackDeclined && r != nil && r.session == 0:
 		q.counters.CallbackDeclinedCount++
-		q.endCallbacks(now, effect.records)
+		q.endCallbacks(now, records)
 	case result != CallbackNetworkFailure:
-		for _, record := range effect.records {
+		for _, record := range records {
 			record.AttemptCount++
 			q.writeCallback(now, record)
 		}
 	}
-	if o := q.findCallbackOperator(effect.Key); o != nil && r != nil && result == CallbackAccepted {
-		o.reservation.deadline = now.Add(timing.CallbackDialTimeout)
+	if o := q.findCallbackOperator(effect.Key); o != nil && first != nil && result == CallbackAccepted {
+		o.reservation.key, o.reservation.deadline = first.key, now.Add(timing.CallbackDialTimeout)
 		return
 	}
 	q.releaseCallbackOperator(effect.Key)

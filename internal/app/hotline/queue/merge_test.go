@@ -194,6 +194,16 @@ type pairModel struct {
 	// confirmations holds the step of each member's latest request, and settlements that of the latest ring or referral that has ended one.
 	confirmations, settlements map[string]int
 	ringCounts                 map[string]int
+	// recordSteps holds the step of each confirmation, by its answer key.
+	recordSteps map[hotline.Key]int
+}
+
+// isLaterThanRing reports whether another queue has confirmed record during a ring of i for its member. That queue has then
+// displaced i, which gets no call, and so no record, until its restart.
+func (m *pairModel) isLaterThanRing(i *pairInstance, record *CallbackRecord) bool {
+	return record != nil && slices.ContainsFunc(m.rings, func(ring pendingMessage) bool {
+		return ring.queue == i.Queue && ring.member == record.Address && ring.step < m.recordSteps[getAnswerKey(*record)]
+	})
 }
 
 func (m *pairModel) drawInstance() (*pairInstance, time.Time) {
@@ -269,7 +279,8 @@ func (m *pairModel) listActions() map[string]func(*rapid.T) {
 		"request": func(t *rapid.T) {
 			i, now := m.drawInstance()
 			member := rapid.SampledFrom([]string{"one", "other"}).Draw(t, "member")
-			_, verdict := i.RequestCallback(now, member, 0)
+			record, verdict := i.RequestCallback(now, member, 0)
+			m.recordSteps[getAnswerKey(record)] = m.step
 			require.Equal(t, hotline.VerdictAccepted, verdict)
 			m.confirmations[member], i.confirmations[member], m.ringCounts[member] = m.step, m.step, 0
 			i.Advance(now)
@@ -290,7 +301,9 @@ func (m *pairModel) listActions() map[string]func(*rapid.T) {
 			i, now := m.drawInstance()
 			sessions := slices.Collect(maps.Keys(i.sessions))
 			for _, record := range rapid.SliceOfN(rapid.SampledFrom(m.records), 1, 20).Draw(t, "records") {
-				i.Merge(now, record)
+				if !m.isLaterThanRing(i, record.Callback) {
+					i.Merge(now, record)
+				}
 			}
 			require.ElementsMatch(t, sessions, slices.Collect(maps.Keys(i.sessions)), "a record ends a live wait")
 		},
@@ -316,6 +329,7 @@ func (m *pairModel) listActions() map[string]func(*rapid.T) {
 func TestTwoInstancesLoseNoConfirmationAndConverge(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
 		m := &pairModel{T: t, now: testStartTime, step: 1, confirmations: map[string]int{}, settlements: map[string]int{}, ringCounts: map[string]int{}}
+		m.recordSteps = map[hotline.Key]int{}
 		for index := range m.instances {
 			offset := rapid.SampledFrom([]time.Duration{0, time.Second, time.Hour}).Draw(t, "clock offset")
 			m.instances[index] = &pairInstance{clockOffset: offset, disks: [][]Record{nil}, confirmations: map[string]int{}}

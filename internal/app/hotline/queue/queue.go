@@ -192,7 +192,7 @@ func (q *Queue) dispatchRequests(now time.Time) {
 			continue
 		case r.isReadyForReferral(now):
 			q.referCaller(now, r, free[index], position)
-		case r.isReadyForCallback(now):
+		case r.isReadyForCallback(now) && !q.isDuplicate(r):
 			q.startCallback(now, r, free[index])
 		default:
 			continue

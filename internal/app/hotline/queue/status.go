@@ -55,9 +55,11 @@ func (q *Queue) GetStatus(now time.Time) Status {
 	for _, o := range q.operators {
 		status.OperatorCounts[o.getState(now)]++
 	}
+	callbackAddresses := map[string]bool{}
 	for _, r := range q.requests {
 		if r.isCallback() {
-			status.CallbackCount++
+			callbackAddresses[r.address] = true
+			status.CallbackCount = len(callbackAddresses)
 			status.OldestCallbackSeconds = max(status.OldestCallbackSeconds, getAge(now, int64(r.key)).Truncate(time.Minute).Seconds())
 			continue
 		}
