@@ -115,6 +115,9 @@ func (c *call) emitEvent(event Event) {
 }
 
 func (c *call) getNextTimer() clock.Time {
+	if c.isClaimDeferred() {
+		return min(c.timer, c.deadline)
+	}
 	if !c.isActive() {
 		return clock.Never
 	}
@@ -122,6 +125,9 @@ func (c *call) getNextTimer() clock.Time {
 }
 
 func (c *call) advance(now clock.Time) {
+	if c.isClaimDeferred() && now >= c.getNextTimer() {
+		c.askCaller(now)
+	}
 	c.checkDeadline(now)
 	c.checkReceipts(now)
 	c.checkCut(now)

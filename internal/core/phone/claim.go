@@ -99,12 +99,15 @@ func (c *call) handleGrant(now clock.Time, delivery *signaling.Delivery) (hasRun
 	return true
 }
 
-// refuseClaim abandons a claim whose record is decided, unless it may ring, and reports whether it did.
+// refuseClaim abandons a claim whose record is decided, or pauses it if its screening is deferred. It returns false if the call may ring.
 func (c *call) refuseClaim(now clock.Time, isOwnClaim bool) (isRefused bool) {
 	switch screening := c.phone.screenCaller(c.peer); {
 	case screening.isBlocked():
 		c.finalKind, c.isSuppressed = recordReject, screening == ScreeningIgnore
 	case !isOwnClaim:
+	case screening == ScreeningDefer:
+		c.pauseClaim(now)
+		return true
 	case screening == ScreeningBusy || c.mustRefuseClaim || c.phone.calls.isReplacedByCallWithPeer(c):
 		c.finalKind = recordRejectBusy
 	default:

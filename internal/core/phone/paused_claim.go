@@ -17,12 +17,23 @@ func (c *call) hasCallerRingback() bool { return c.session.noiseResponse == nil 
 
 // expireClaim follows the deadline of stateClaiming.
 func (c *call) expireClaim(now clock.Time) {
-	if expiryTime := c.attempt.Invite.getExpiryTime(); now < expiryTime && !c.isAskingCaller {
-		c.enterState(stateClaimPaused, expiryTime)
+	if now < c.attempt.Invite.getExpiryTime() && !c.isAskingCaller {
+		c.pauseClaim(now)
 	} else {
 		c.abandonClaim(now)
 	}
 }
+
+func (c *call) pauseClaim(now clock.Time) {
+	c.enterState(stateClaimPaused, c.attempt.Invite.getExpiryTime())
+	if c.isAskingCaller {
+		c.timer = now.Add(timing.ScreeningRetryInterval)
+	}
+}
+
+// isClaimDeferred reports whether a fetch has returned the record of a paused claim that cannot resume yet. Its caller may send
+// nothing more, so c.timer repeats askCaller.
+func (c *call) isClaimDeferred() bool { return c.state == stateClaimPaused && c.isAskingCaller }
 
 // resumeClaim follows a message that shows that the caller waits. It decides on a paused claim as decideInvite does, and reports whether
 // the call is in stateClaiming. A refusal must follow the commit of the claim, so the phone then claims without RINGING.
@@ -67,12 +78,20 @@ func (c *call) handleClaimRecord(now clock.Time, isOwnClaim bool) {
 	case !isOwnClaim || c.isSuppressed:
 		c.abandonClaim(now)
 	default:
-		c.isAskingCaller = true
-		if !c.resumeClaim(now) {
-			c.abandonClaim(now)
-		} else if c.mustRefuseClaim {
-			c.refuseClaim(now, true)
-		}
+		c.askCaller(now)
+	}
+}
+
+// askCaller resumes a paused claim that is committed, or schedules the next try.
+func (c *call) askCaller(now clock.Time) {
+	c.isAskingCaller = true
+	switch {
+	case now >= c.deadline:
+		c.abandonClaim(now)
+	case !c.resumeClaim(now):
+		c.pauseClaim(now)
+	case c.mustRefuseClaim:
+		c.refuseClaim(now, true)
 	}
 }
 
@@ -81,6 +100,6 @@ func (c *call) handleClaimRecord(now clock.Time, isOwnClaim bool) {
 func (c *call) discardPausedClaim() {
 	if c.state == stateClaimPaused {
 		c.phone.calls.incoming.RemoveClaim(c.attempt)
-		c.state, c.attempt = stateClosed, nil
+		c.state, c.attempt, c.timer = stateClosed, nil, clock.Never
 	}
 }

@@ -57,6 +57,7 @@ func (g *registration) isReadyToSuspend() bool {
 	table := &g.phone.calls.incoming
 	return g.state == StateSuspending && g.isTenureAcknowledged && g.binding.attachments != 0 && (g.request == nil || g.request.isCommitted) &&
 		g.pushState.upload == nil && !g.renewsTenure && len(table.ListUndecided()) == 0 && !table.DelaysSuspension() &&
+		!slices.ContainsFunc(g.phone.calls.entries, (*call).isClaimDeferred) &&
 		(!g.pushState.awaitsReceipts || !g.phone.outbox.contains((*outgoingEnd).awaitsReceipt))
 }
 
