@@ -15,7 +15,13 @@ import (
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
-// recordingSocket keeps the latest data packet to each portal.
+// attachmentKey names an attachment by the address of its portal and its ID.
+type attachmentKey struct {
+	portal string
+	id     access.AttachmentID
+}
+
+// recordingSocket keeps the latest data packet of each attachment.
 type recordingSocket struct {
 	net.PacketConn
 	latestPackets *sync.Map
@@ -23,12 +29,12 @@ type recordingSocket struct {
 
 func (s recordingSocket) WriteTo(data []byte, destination net.Addr) (int, error) {
 	if packet := new(access.Packet); packet.Parse(data) && packet.Kind == access.PacketData {
-		s.latestPackets.Store(destination.String(), append([]byte(nil), data...))
+		s.latestPackets.Store(attachmentKey{destination.String(), packet.ID}, append([]byte(nil), data...))
 	}
 	return s.PacketConn.WriteTo(data, destination)
 }
 
-// A portal answers the copy of a packet with a reset only if it has erased the attachment.
+// A portal answers the copy of a packet with a reset only if it has erased the attachment. A first login also has attachments that only fetch the directory.
 func TestCloseDetachesFromBothPortals(t *testing.T) {
 	t.Parallel()
 	var latestPackets sync.Map
@@ -38,8 +44,9 @@ func TestCloseDetachesFromBothPortals(t *testing.T) {
 	}})
 	require.NoError(t, member.Close())
 	portals := map[string]bool{}
-	for destination, data := range latestPackets.Range {
-		socket, err := net.Dial("udp", destination.(string))
+	for key, data := range latestPackets.Range {
+		destination := key.(attachmentKey).portal
+		socket, err := net.Dial("udp", destination)
 		require.NoError(t, err)
 		defer socket.Close()
 		require.NoError(t, socket.SetDeadline(time.Now().Add(localphonetest.Timeout)))
@@ -51,7 +58,7 @@ func TestCloseDetachesFromBothPortals(t *testing.T) {
 		var reply access.Packet
 		require.True(t, reply.Parse(buffer[:size]))
 		require.Equal(t, access.PacketReset, reply.Kind)
-		portals[destination.(string)] = true
+		portals[destination] = true
 	}
 	require.Len(t, portals, 2)
 }

@@ -211,10 +211,10 @@ func (p *Phone) handleDirectoryEvent(now clock.Time, event *phone.Event) {
 		p.adoptDirectory(now, cache)
 	}
 	if p.isRouteProvisional && p.sockets != nil && p.getState() != lifecycle.StateLoggingOut && p.canChooseRegion() {
+		p.core.LeavePortals() // RestartLogin would close the attachments without a detach.
 		if p.getState() == lifecycle.StateLoggingIn {
 			p.lifecycle.RestartLogin(now)
 		}
-		p.core.LeaveNetwork()
 		p.route.Region, p.isRouteProvisional = 0, false
 		// The transport is known by now, and waiting for UDP again would double the time to log in.
 		p.startSearch(p.route.Kind == transport.WebSocket)
