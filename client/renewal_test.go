@@ -18,6 +18,7 @@ import (
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/turnrest"
 )
@@ -90,4 +91,21 @@ func (p *Phone) IsRenewing() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.core.IsRenewing()
+}
+
+// CheckMembershipNearExpiry runs a check of the membership for which the lighthouse's clock leaves remaining of the certificate. It reports whether the
+// core has then sent a request for a renewal.
+func (p *Phone) CheckMembershipNearExpiry(remaining time.Duration) (isRenewing bool, err error) {
+	err = p.runStep(func(now clock.Time) error {
+		certificate, err := p.store.profile.readCertificate()
+		directory := p.store.directory
+		directory.Issuer = &topology.IssuerDirectory{Lifetime: timing.MinMembershipLifetime, SigningKeys: make([][32]byte, 1)}
+		issuer := turnrest.NewIssuer(&topology.View{HandleEpoch: directory.HandleEpoch})
+		p.media.credential = issuer.IssueCredential(certificate.GetExpiry().Add(-remaining))
+		p.renewal.checkTime = 0
+		p.advanceRenewal(now)
+		isRenewing, directory.Issuer = p.core.IsRenewing(), nil
+		return err
+	})
+	return isRenewing, err
 }
