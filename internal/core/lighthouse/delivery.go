@@ -192,6 +192,11 @@ func (l *Lighthouse) newBoxRequest(forward *signaling.Forward, source forwardSou
 
 // deliverInvite keeps the transmission for the next leader unless this member can serve it. The caller then gets no receipt.
 func (l *Lighthouse) deliverInvite(now clock.Time, forward *signaling.Forward, callee *signaling.Locator, source forwardSource) {
+	if source.referralCount > 0 && l.replica.HasReleased(int(callee.Slot)) {
+		if transmission := l.newTransmission(forward, callee, source); l.calls.KeepUnservedInvite(now, &transmission) {
+			l.sendCopies(forward, callee, source)
+		}
+	}
 	if l.referIfMoved(&handlePlaintext{locator: *callee}, forward, source) {
 		return
 	}

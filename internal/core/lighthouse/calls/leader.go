@@ -104,7 +104,11 @@ func (l *Leader) Advance(now clock.Time) clock.Time {
 	case !l.isServing(now):
 		l.recoveryEndTime = clock.Never
 	case l.recoveryEndTime == clock.Never || progress != l.moveProgress:
-		l.recoveryEndTime, l.moveProgress = now.Add(timing.AttemptRecoveryTime), progress
+		// No other step of a move brings records whose callers this leader has not heard.
+		if l.recoveryEndTime == clock.Never || progress.HasAcquiredSlot {
+			l.recoveryEndTime = now.Add(timing.AttemptRecoveryTime)
+		}
+		l.moveProgress = progress
 		for _, tracked := range l.attempts.ListAttempts() {
 			l.adoptAttempt(now, tracked)
 		}

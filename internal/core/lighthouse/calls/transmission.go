@@ -107,6 +107,20 @@ func (l *Leader) HandleCopy(now clock.Time, transmission *attempt.Transmission) 
 	}
 }
 
+// KeepUnservedInvite takes a transmission for a released slot that its next owner does not serve yet. It reports whether the other members
+// need a copy. The caller may leave before the acquisition, so the attempt's record follows the slot like any other uncommitted one.
+func (l *Leader) KeepUnservedInvite(now clock.Time, transmission *attempt.Transmission) (isNews bool) {
+	forward := transmission.Forward
+	key := attempt.Key{Callee: transmission.Callee.Prefix, CallID: forward.GetCallID()}
+	tracked := l.attempts.Get(key)
+	if forward.Kind != signaling.KindInvite || IsEnd(forward) || forward.IsProvisional && tracked.IsConfirmed() || l.findOverload(now, key, tracked, forward) != "" {
+		return false
+	}
+	tracked, isNews = l.addTransmission(now, key, transmission)
+	l.adoptAttempt(now, tracked)
+	return isNews
+}
+
 // adoptAttempt continues an attempt that this member has kept as a follower.
 func (l *Leader) adoptAttempt(now clock.Time, tracked *trackedAttempt) {
 	id, binding, found := l.lookupCallee(now, tracked.Callee)

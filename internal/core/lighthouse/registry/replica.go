@@ -171,6 +171,15 @@ func (r *Replica) FindOwner(slot int) (owner topology.GroupID, isOwned bool) {
 // HasMoved reports whether the table's row for id, if any, is not this group's to use.
 func (r *Replica) HasMoved(id *identity.ID) bool { return r.ownership.hasMoved(id) }
 
+// HasReleased reports whether the group has released slot, and does not know yet that another has acquired it.
+func (r *Replica) HasReleased(slot int) bool {
+	if r.ownership.isOwned(slot) {
+		return false
+	}
+	move, found := r.ownership.findNextMove(slot)
+	return found && move.Target != r.ownership.view.Self.Group
+}
+
 // GetMoveProgress returns the progress as of the latest Advance. It is zero if no slot has ever moved.
 func (r *Replica) GetMoveProgress() MoveProgress { return r.ownership.progress }
 
