@@ -10,7 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-// MaxAttempts bounds a Table, not counting the attempts that may still ring. It holds the rings of 15 s at a callee's quota.
+// MaxAttempts bounds a Table, not counting the attempts that may still ring. It holds the rings of 8 s at a callee's quotas for both priorities.
 const MaxAttempts = 1280
 
 // Table holds the attempts of one process. An idle one owns no heap memory.
