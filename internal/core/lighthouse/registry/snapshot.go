@@ -41,9 +41,10 @@ type snapshotTransfer struct {
 	// inboxes follow the rows.
 	inboxes inboxRanges
 
-	// progressTime is when the next kindSnapshotProgress is due, and sentIndex is the last entry that one has carried.
-	progressTime clock.Time
-	sentIndex    uint64
+	// sentIndex is the last entry that a kindSnapshotProgress has carried. The next one is due at progressTime if the follower
+	// has reported that entry, and otherwise at progressRetryTime.
+	sentIndex                       uint64
+	progressTime, progressRetryTime clock.Time
 }
 
 type rowChunk struct {
@@ -155,18 +156,20 @@ func (s *snapshotSender) advance(now clock.Time) {
 }
 
 // sendProgress tells the follower its cursor, with the applied entries that it lacks. A backlog of those is sent as fast as the follower reports them.
+// Only one message with entries is in flight, because repetitions that queue behind a chunk would fill a narrow link.
 func (s *snapshotSender) sendProgress(now clock.Time, peer *peer, t *snapshotTransfer) {
 	if peer.snapshotProgress == nil {
 		return
 	}
 	last := t.getLastHeld(peer)
-	if now >= t.progressTime || t.sentIndex != 0 && last.Index >= t.sentIndex {
+	if now >= t.getProgressTime(last) {
 		message := &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: new(t.snapshot.GetTerm()), LogTerm: &last.Term, Index: &last.Index}
 		t.progressTime, t.sentIndex = now.Add(progressInterval), 0
 		if applied := s.store.state.AppliedIndex; last.Index < applied {
 			message.Entries, _ = s.store.log.Entries(last.Index+1, applied+1, maxProgressSize) // The caller has checked that the log has them.
-			if end := last.Index + uint64(len(message.Entries)); end < applied {
-				t.progressTime, t.sentIndex = now.Add(timing.FrameLifetime), end
+			t.sentIndex, t.progressRetryTime = last.Index+uint64(len(message.Entries)), now.Add(timing.FrameLifetime)
+			if t.sentIndex < applied {
+				t.progressTime = now
 			}
 		}
 		s.group.flushOutbox(now, peer) // The entries may fill a frame.
@@ -174,7 +177,15 @@ func (s *snapshotSender) sendProgress(now clock.Time, peer *peer, t *snapshotTra
 			return appendRaftMessage(appendFixed(buffer, &progressHeader{t.base, t.getCursor()}), message)
 		})
 	}
-	s.scheduler.requestAdvance(now, t.progressTime)
+	s.scheduler.requestAdvance(now, t.getProgressTime(last))
+}
+
+// getProgressTime returns when the next kindSnapshotProgress is due for a follower that holds the entries up to last.
+func (t *snapshotTransfer) getProgressTime(last logPosition) clock.Time {
+	if last.Index < t.sentIndex {
+		return t.progressRetryTime
+	}
+	return t.progressTime
 }
 
 // sendChunk returns the size of the chunk.
