@@ -1,0 +1,110 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/core/phone"
+	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
+)
+
+// requireEndsBesideAFailedTransitGroup calls endCall on a caller whose transit group has been down for 10 s. The phone draws
+// the group of its hang-up at random, so one call is not enough.
+func requireEndsBesideAFailedTransitGroup(t *testing.T, endCall func(*simnet.Call)) {
+	t.Helper()
+	network := startHomes(t, newHomesConfig())
+	for range 20 {
+		alice, bob := atHome.register(network, "alice"), globalOutside.register(network, "bob")
+		network.Run(20 * time.Second)
+		call, transit := connectThroughTransit(t, network, alice, bob)
+		applyToAll(transit, (*simnet.Router).CutPower)
+		network.Run(10 * time.Second)
+		endCall(call)
+		require.True(t, network.RunUntil(call.HasEnded, 20*time.Second), "the peer stays connected")
+		applyToAll(transit, (*simnet.Router).Restart)
+		network.WaitUntil(network.IsReady)
+	}
+}
+
+func TestHangupOfAClosingPhoneAvoidsATransitGroupThatIsDown(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the peer stays connected", func(t *testing.T) {
+		requireEndsBesideAFailedTransitGroup(t, func(call *simnet.Call) { call.Caller.Close() })
+	})
+}
+
+func TestLaterHangupAvoidsATransitGroupThatIsDown(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the peer stays connected", func(t *testing.T) {
+		requireEndsBesideAFailedTransitGroup(t, func(call *simnet.Call) { require.NoError(t, call.Hangup(phone.SideCaller)) })
+	})
+}
+
+func TestCallEndsWhenAKilledWithheldCallerReturnsLate(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the peer stays connected", func(t *testing.T) {
+		network, alice, bob := startPair(t)
+		call := startCall(t, alice, bob, simnet.CallOptions{WithholdCallerID: true})
+		network.WaitUntil(call.HasRung)
+		require.NoError(t, call.Answer())
+		network.WaitUntil(call.IsConnected)
+		alice.PowerOff()
+		network.Run(20 * time.Minute)
+		alice.Reboot()
+		require.True(t, network.RunUntil(call.HasEnded, 10*time.Minute), "the peer stays connected")
+	})
+}
+
+func TestEndOfASubscriptionOutlastsARestartOfTheGroup(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the group has forgotten the end of the subscription", func(t *testing.T) {
+		network, alice, bob := startApplication(t, 0)
+		endSubscription(t, network, alice, bob)
+		applyToAll(getLighthouses(network, bob.Phone), (*simnet.Router).Restart)
+		network.WaitUntil(network.IsReady)
+		network.Run(20 * time.Second)
+		require.ErrorIs(t, waitForResult(network, bob.Suspend(time.Minute)), phone.ErrSubscriptionGone, "the group has forgotten the end of the subscription")
+	})
+}
+
+// The SDK's Dial calls Wake, and waits until the core accepts the call.
+func TestCallStartsDuringAPendingSuspension(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the call waits for a search for a region", func(t *testing.T) {
+		network, alice, bob := startApplication(t, 0)
+		bob.SearchDelay = time.Minute // The portals refuse a search while all lighthouses are down.
+		applyToAll(network.GetLevel(topology.Lighthouse), (*simnet.Router).Crash)
+		suspension := bob.Suspend(time.Minute)
+		defer suspension.Cancel(nil)
+		network.Run(time.Second)
+		bob.Wake()
+		network.Run(time.Second)
+		call, err := bob.Phone.StartCall(alice.Identity, simnet.CallOptions{})
+		require.NoError(t, err, "the call waits for a search for a region")
+		network.WaitUntil(call.HasOutcome)
+		requireOutcome(t, call, phone.OutcomeBusy, phone.ReasonUnavailable)
+	})
+}
+
+// The stalled disks keep a relay and a portal from storing the update.
+func TestRelayThatMissedAKeyRotationIsAvoidedBesideTwoFaultyNeighbors(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the relay with stale keys stays ready", func(t *testing.T) {
+		shape := simnet.DefaultShape
+		shape.LighthouseGroups, shape.SpineGroups, shape.Regions, shape.PortalsPerRegion = 1, 1, 1, 2
+		network := simnet.Start(t, simnet.Config{Shape: shape, DistributesUpdates: true})
+		staleRelay, stalePortal := network.GetLevel(topology.Relay)[0], network.GetLevel(topology.Portal)[0]
+		network.GetLevel(topology.Spine)[0].Crash()
+		network.ReplaceGroupKey(topology.Relay, 1)
+		staleRelay.StallDisk(4 * time.Minute)
+		stalePortal.StallDisk(4 * time.Minute)
+		network.GetLeader(1).Submit()
+		network.Run(3 * time.Minute)
+		require.GreaterOrEqual(t, network.GetLevel(topology.Relay)[1].GetStage(), topology.StageActive)
+		require.False(t, staleRelay.IsReady(), "the relay with stale keys stays ready")
+	})
+}
