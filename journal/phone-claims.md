@@ -35,6 +35,7 @@ reservation of room, and a way to end the attempt for a caller that has ringback
 
 A paused claim is a call that is not active, like an ended one, so it has no timer and takes no room. Its record returns at the next fetch, which a suspension also causes. If that shows the phone's own claim and a
 silent caller, that caller may have a ringback. The phone therefore resumes the claim once more, and releases it only if the caller does not respond to RINGING_REFRESH.
+A suspending phone releases it at once, because asking [marked it for 24 s](bugs/late-frames-mark-callee.md).
 
 **Which wake may ring at its commit.** The first idea was a flag in the saved record, cleared at a takeover. A takeover that commits before the record is saved
 defeats it. The record now holds the last acknowledged version, and a takeover shows as a gap of at least 100,000 from it, whatever was saved.

@@ -78,18 +78,16 @@ func TestBoxOfAnEndHasThePriorityOfAnAdmittedCall(t *testing.T) {
 	}
 }
 
-func TestUnacknowledgedEndsAreRepeatedInOneFrameForEachStep(t *testing.T) {
+func TestUnacknowledgedEndIsNotRepeated(t *testing.T) {
 	f := newCallFixture(t)
 	hangup, _ := f.newFinalMessage()
 	for index := range 3 {
 		hangup.Body[1] = byte(index)
 		f.exchange(f.caller, hangup)
 	}
+	require.Len(t, f.replica.ListRecords(&f.calleeID), 3)
 	f.collect(10 * time.Minute)
-	require.Len(t, f.toCallee, len(timing.EndRecordSchedule))
-	for _, delivery := range f.toCallee {
-		require.True(t, delivery.IsEndRecord && delivery.HasMore)
-	}
+	require.Empty(t, f.toCallee)
 }
 
 func TestEndThatAnyMemberCanStoreIsNotRepeated(t *testing.T) {

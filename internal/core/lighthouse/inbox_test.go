@@ -219,7 +219,6 @@ func TestOnlyANewIncarnationFetchesNoEndRecords(t *testing.T) {
 		hangup.Body[1] = byte(index)
 		f.exchange(f.caller, hangup)
 	}
-	f.run(timing.CallProbeInterval) // register expects no frame after its reply.
 	f.register(f.callee, resumed)
 	require.True(t, f.callee.reply.HasRecords)
 	require.Len(t, f.replica.ListRecords(&f.calleeID), maxFinalMessages)

@@ -176,17 +176,17 @@ func (t *callTable) leaveInvite(now clock.Time, attempt *incomingAttempt) {
 	}
 }
 
-// getInviteDeadline returns when the phone stops keeping an undecided invite.
+// getInviteDeadline returns when the phone stops waiting for an undecided invite to ring.
 func (t *callTable) getInviteDeadline(invite *incomingInvite) clock.Time {
-	switch silenceTime := invite.arrivalTime.Add(timing.SuspensionSilenceTimeout); {
+	switch {
 	case t.phone.registration.state != StateSuspending:
 		return invite.getExpiryTime()
 	case invite.opened == nil && invite.parts[0] == nil && t.incoming.IsOwnClaim(&invite.delivery): // No other process can ring for it.
-		return silenceTime
+		return invite.getSilenceTime()
 	case invite.opened == nil && !t.phone.IsDownloading():
 		return invite.arrivalTime
 	default:
-		return min(invite.getExpiryTime(), silenceTime)
+		return min(invite.getExpiryTime(), invite.getSilenceTime())
 	}
 }
 
@@ -198,13 +198,12 @@ func (t *callTable) advanceInvites(now clock.Time) {
 			if now >= invite.getAckTimer() {
 				t.decideInvite(now, attempt, false)
 			}
-		case invite.opened != nil && now >= invite.getExpiryTime() && (isSuspending || now < invite.getSilenceTime()):
+		case invite.opened != nil && (isSuspending || now < invite.getSilenceTime()):
 			t.releaseInvite(now, attempt)
-		case isSuspending && invite.opened == nil && invite.parts[0] != nil:
-			t.leaveInvite(now, attempt) // No further transmission would make it ring.
+		case isSuspending:
+			t.leaveInvite(now, attempt)
 		default:
-			// Only the leader knows whether the caller has left. It delivers the invite again, or else the next fetch reports it.
-			t.incoming.RemoveUndecided(attempt)
+			t.incoming.RemoveUndecided(attempt) // The next fetch reports it.
 		}
 	}
 }

@@ -77,6 +77,9 @@ func (c *call) handleClaimRecord(now clock.Time, isOwnClaim bool) {
 	case !c.hasClaim() || isOwnClaim && c.state == stateClaiming:
 	case !isOwnClaim || c.isSuppressed:
 		c.abandonClaim(now)
+	case c.phone.registration.state == StateSuspending && !c.isAskingCaller && c.phone.screenCaller(c.peer) != ScreeningDefer:
+		// The suspension has waited for timing.AttemptRetention. Asking a silent caller now would mark the phone at its portal for twice as long.
+		c.abandonClaim(now)
 	default:
 		c.askCaller(now)
 	}

@@ -120,7 +120,7 @@ func TestSuspensionCompletesAfterTheDeferredScreeningOfADeadCaller(t *testing.T)
 	t.Parallel()
 	runCase := newSweep(t)
 	for _, test := range []struct{ callerLifetime, deferralDuration time.Duration }{
-		{500 * time.Millisecond, timing.AttemptRetention}, {500 * time.Millisecond, 30 * time.Second}, {20 * time.Second, 11 * time.Second},
+		{500 * time.Millisecond, 5 * time.Second}, {500 * time.Millisecond, 30 * time.Second}, {20 * time.Second, 11 * time.Second},
 	} {
 		for _, suspendsDuringDeferral := range []bool{false, true} {
 			runCase(fmt.Sprint(test.callerLifetime, test.deferralDuration, suspendsDuringDeferral), func(t *testing.T) {

@@ -387,7 +387,7 @@ func TestAbandonedLongInviteIsMissedAndPermitsASuspension(t *testing.T) {
 	network.WaitUntil(bob.IsRegistered)
 	network.Run(500 * time.Millisecond)
 	require.NoError(t, bob.StartSuspension())
-	require.True(t, network.RunUntil(bob.IsSuspended, timing.SuspensionSilenceTimeout))
+	require.True(t, network.RunUntil(bob.IsSuspended, 5*time.Second))
 	requireMissedOnce(t, network, call)
 }
 

@@ -63,6 +63,6 @@ func TestCallerThatFallsSilentDuringAnOutageOfItsDownlinkIsReportedSoon(t *testi
 	network.Run(8 * time.Second)
 	require.False(t, call.IsReported())
 	caller.PowerOff()
-	network.Run(timing.ProvisionalRetention + 4500*time.Millisecond) // The fetch is repeated about every 4 s.
+	network.Run(10 * time.Second)
 	require.Equal(t, []string{"missed"}, getReportStates(call))
 }

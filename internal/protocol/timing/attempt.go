@@ -12,9 +12,9 @@ const (
 	// AttemptRetention is how long after a transmission has passed its spine the leader keeps the attempt. It outlasts every
 	// earlier transmission, so none can revive an attempt after its CANCEL.
 	AttemptRetention = MaxFrameLifetime + FenceMargin + RetainedTimeStep
-	// ProvisionalRetention replaces it until the caller confirms a provisional invite. The fetch of a woken callee waits for that
-	// long, so a caller may be silent for as long after its first packet as after any other.
-	ProvisionalRetention = AttemptRetention
+	// ProvisionalRetention replaces it until the caller confirms a provisional invite, which takes one round trip. The fetch of a
+	// woken callee is repeated for that long, so a longer time would let a silent caller mark the callee at its portal.
+	ProvisionalRetention = CoreLifetime + RetainedTimeStep
 	// AttemptRecoveryTime is how long a new leader waits for the callers of pending records to transmit again.
 	AttemptRecoveryTime = 10 * time.Second
 	// UncommittedLifetime is how long after an attempt's start a member tries to have its record committed.
@@ -51,9 +51,6 @@ const (
 	// PushBacklogInterval separates the batches of pushes that have waited for a gateway.
 	PushBacklogInterval = 10 * time.Millisecond
 )
-
-// EndRecordSchedule separates a leader's repetitions of an end record that its recipient has not acknowledged. It does not repeat.
-var EndRecordSchedule = Schedule{8 * time.Second, 8 * time.Second, 16 * time.Second}
 
 // PushSchedule separates the pushes for an attempt whose caller waits. It does not repeat.
 var PushSchedule = Schedule{3 * time.Second, 5 * time.Second, 6 * time.Second, 8 * time.Second, 15 * time.Second, 25 * time.Second, 30 * time.Second}

@@ -22,7 +22,6 @@ func TestAttemptOrderingConstraints(t *testing.T) {
 		{"three pushes leave in the first 13 s", AwakePushDelay + sumIntervals(PushSchedule[:2]), 13 * time.Second},
 		{"every push leaves while the caller may wait", AwakePushDelay + sumIntervals(PushSchedule), MaxAttempt},
 		{"a referred record arrives before its call ID can have been erased", UncommittedReferralAge + 2*MaxFrameLifetime, InboxIDRetention},
-		{"the last repetition of an end precedes the regular probe", ClosingPeriod + RetainedTimeStep + sumIntervals(EndRecordSchedule), CallProbeInterval},
 		{"an attempt lies in at most two windows of its caller", MaxAttempt, CallerWindow},
 	} {
 		require.Less(t, constraint.shorter, constraint.longer, constraint.reason)

@@ -24,11 +24,9 @@ const (
 	// FirstFragmentTimeout is the callee's silence after which a caller repeats the first fragment of a long invite. It exceeds the
 	// time that a window of fragments takes at 10 kbit/s.
 	FirstFragmentTimeout = 6 * time.Second
-	// CallerSilenceTimeout is the time after an invite's last delivery from which a callee sends nothing for it.
+	// CallerSilenceTimeout is the time after an invite's last delivery from which a callee sends nothing for it, except that a
+	// suspending one releases it. A later release would let a silent caller mark the callee at its portal.
 	CallerSilenceTimeout = 5 * time.Second
-	// SuspensionSilenceTimeout replaces it for the suspension. The leader no longer takes the attempt for live then, and so neither
-	// delivers the invite again nor pushes for it.
-	SuspensionSilenceTimeout = CoreLifetime + MaxFrameLifetime - FrameLifetime
 	// ClaimTimeout is how long after an invite's last delivery a callee repeats its claim. A later grant needs another transmission.
 	ClaimTimeout = MaxFrameLifetime
 	// StaleGrantLifetime is how long after the commit of an acknowledgment a delivery can still show the record as claimed.

@@ -41,11 +41,10 @@ type Config struct {
 // Leader exists at every member. At a follower it only keeps copies of the recent transmissions.
 type Leader struct {
 	Config
-	attempts       attempt.Table[attemptState]
-	requests       requestTable
-	uncommitted    uncommittedTable
-	endRepetitions endRepetitions
-	pacer          admission.CalleePacer
+	attempts    attempt.Table[attemptState]
+	requests    requestTable
+	uncommitted uncommittedTable
+	pacer       admission.CalleePacer
 	// recoveryEndTime is when the callers of all pending records have had the time to transmit to this leader. It is
 	// clock.Never while this member does not serve.
 	recoveryEndTime clock.Time
@@ -114,7 +113,7 @@ func (l *Leader) Advance(now clock.Time) clock.Time {
 		}
 		return now // The replica must propose the changes.
 	}
-	return min(l.attempts.GetNextTime(), l.requests.removeExpired(now), l.pacer.Advance(now), l.advanceUncommitted(now), l.repeatEndRecords(now))
+	return min(l.attempts.GetNextTime(), l.requests.removeExpired(now), l.pacer.Advance(now), l.advanceUncommitted(now))
 }
 
 func (l *Leader) isServing(now clock.Time) bool {
@@ -187,7 +186,6 @@ func (l *Leader) handleCommit(now clock.Time, id *identity.ID, callID signaling.
 		l.Metrics.CountDrop("record_void")
 	}
 	l.reportEndedAttempt(now, id, &record, tracked)
-	l.updateEndRepetition(now, id, &record)
 	l.answerFinalMessage(now, id, &record)
 	for _, key := range [...]requestKey{
 		{*id, signaling.KindClaim, callID}, {*id, signaling.KindRejection, callID},

@@ -7,7 +7,6 @@ import (
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
-	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // RuleUnpushedAttempt reports a sleeping callee that no push wakes in time for an attempt.
@@ -31,7 +30,6 @@ var deliveryKinds = []struct {
 	{&action{name: "redial_popular_callee", apply: actor.redialPopularCallee}, 12, 70 * time.Second},
 	{&action{name: "fail_leader_with_push", apply: actor.failLeaderWithPush}, 2, timing.PushLifetime},
 	{&action{name: "cut_leader_with_record", apply: actor.cutLeaderWithRecord}, 3, timing.UncommittedLifetime - 2*deliveryMargin},
-	{&action{name: "lose_end", apply: actor.loseEnd}, 2, 70 * time.Second},
 }
 
 func newDeliveryScenario(seed uint64) *Scenario {
@@ -125,32 +123,4 @@ func (a actor) cutLeaderWithRecord() {
 	startPlainCall(caller, callee, time.Minute)
 	a.schedule(a.drawLogUniform(10*time.Millisecond, 500*time.Millisecond), caller.PowerOff)
 	a.schedule(a.drawUniform(deliveryMargin, 2*deliveryMargin), func() { startPlainCall(a.network.Phones[2], callee, time.Minute) })
-}
-
-// loseEnd loses the frames to a phone for longer than its peer repeats a hang-up, in a way that no router reports.
-func (a actor) loseEnd() {
-	callee, caller := a.network.Phones[1], a.network.Phones[0]
-	callee.HandleEvent = func(event *simnet.Event) {
-		if event.Kind == phone.EventRing {
-			a.scheduleCallAction(event.Call, phone.SideCallee, time.Second, event.Call.Answer)
-		}
-	}
-	caller.Region = 3 - callee.Region // The loss must spare the caller's receipts.
-	caller.WakeToCall()
-	c := startPlainCall(caller, callee, time.Minute)
-	a.schedule(a.drawUniform(2*deliveryMargin, 4*deliveryMargin), func() {
-		if c == nil || !c.IsConnected() {
-			return
-		}
-		duration := a.drawUniform(timing.ClosingPeriod+time.Second, 2*timing.ClosingPeriod)
-		for _, portal := range callee.GetPortals() {
-			a.schedule(duration, a.network.Drop(simnet.To(portal), simnet.OfClass(wire.ClassInCall)).Remove)
-		}
-		_ = c.Hangup(phone.SideCaller)
-		a.schedule(timing.ClosingPeriod+timing.EndRecordSchedule[0]+deliveryMargin, func() {
-			if !c.HasEnded() {
-				a.network.AddViolation(RuleStrandedParty, "the hang-up of %s has not been repeated after a loss of %s", c, duration)
-			}
-		})
-	})
 }

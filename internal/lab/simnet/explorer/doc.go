@@ -33,9 +33,10 @@
 //     that has had a receipt has no record. One seed in 16 is such a scenario: lighthouses and spines run only in short slices,
 //     queues overflow, relays shed new work, and phones suspend whenever they are idle.
 //   - interrupted-call: An answered attempt does not connect, although its only faults are a move of slots and one gap in the access
-//     link of a phone: up to 60 s at the callee, or 6 s at the caller. One seed in 16 is such a scenario, with gaps of 1 to 130 s.
+//     link of a phone: up to 60 s at the callee, or 6 s at the caller. If the callee sleeps, both limits are 2 s. One seed in 16
+//     is such a scenario, with gaps of 1 to 130 s.
 //   - unpushed-attempt: A sleeping callee has neither rung nor reported an attempt in the time that its push may take. One seed in 32
-//     redials a popular callee, fails a leader that has a pending push or an uncommitted record, or loses the end of a call.
+//     redials a popular callee, or fails a leader that has a pending push or an uncommitted record.
 //   - router-failed, oversized-packet, panic: A router stops without a disk fault, a datagram exceeds 1,200 bytes, or
 //     a core panics or loops.
 //

@@ -26,6 +26,10 @@ const (
 // transmissions, must not exceed timing.AttemptRetention. A callee's must leave the time to find new portals.
 var maxTolerableGaps = [...]time.Duration{phone.SideCaller: 6 * time.Second, phone.SideCallee: time.Minute}
 
+// maxSleepingCalleeGaps replaces maxTolerableGaps if the callee suspends when it is idle. It then releases an invite after
+// timing.CallerSilenceTimeout, of which timing.MaxRefreshInterval may pass between two transmissions.
+var maxSleepingCalleeGaps = [...]time.Duration{phone.SideCaller: 2 * time.Second, phone.SideCallee: 2 * time.Second}
+
 // newGapScenario returns a scenario in which no router fails. Each call has its own pair of phones, of which one loses its access link
 // during the setup.
 func newGapScenario(seed uint64) *Scenario {
@@ -55,6 +59,7 @@ func (a actor) moveAllIdentities() {
 
 func (a actor) prepareInterruptedCall() {
 	var pair [2]*simnet.Phone
+	maxGaps := maxTolerableGaps
 	for side := range pair {
 		p := a.network.AddPhoneInGroup(fmt.Sprint("subscriber-", len(a.network.Identities)+1), a.drawLighthouseGroup())
 		pair[side], p.Region, p.PushDelay = p, a.drawRegion(), a.drawLogUniform(10*time.Millisecond, time.Second)
@@ -66,12 +71,15 @@ func (a actor) prepareInterruptedCall() {
 		p.Login()
 		if a.drawBool(0.6) {
 			a.suspendWhenIdle(p, idleCheckInterval, 0)
+			if phone.Side(side) == phone.SideCallee {
+				maxGaps = maxSleepingCalleeGaps
+			}
 		}
 	}
-	a.schedule(dialDelay, func() { a.startInterruptedCall(pair) })
+	a.schedule(dialDelay, func() { a.startInterruptedCall(pair, maxGaps) })
 }
 
-func (a actor) startInterruptedCall(pair [2]*simnet.Phone) {
+func (a actor) startInterruptedCall(pair [2]*simnet.Phone, maxGaps [2]time.Duration) {
 	caller := pair[phone.SideCaller]
 	if caller.IsSuspended() {
 		caller.WakeToCall()
@@ -82,14 +90,14 @@ func (a actor) startInterruptedCall(pair [2]*simnet.Phone) {
 		return // The caller is still suspending.
 	}
 	side := phone.Side(a.IntN(len(pair)))
-	gap := drawElement(a.random, []time.Duration{a.drawLogUniform(time.Second, maxGap), a.drawUniform(time.Second, maxGap), maxTolerableGaps[side]})
+	gap := drawElement(a.random, []time.Duration{a.drawLogUniform(time.Second, maxGap), a.drawUniform(time.Second, maxGap), maxGaps[side]})
 	// The setup of a call between sleeping phones has about twenty hops and four accesses.
 	setupTime := 20*a.Conditions.LinkDelay + 4*a.Conditions.AccessDelay
 	a.schedule(a.drawLogUniform(a.Conditions.AccessDelay, 2*setupTime), func() {
 		a.logf("gap of %s at %s", gap, pair[side])
 		a.schedule(gap, a.network.Isolate(pair[side]).Heal)
 	})
-	if gap > maxTolerableGaps[side] {
+	if gap > maxGaps[side] {
 		return
 	}
 	a.schedule(timing.MaxAttempt+timing.MaxUncountedHold, func() {

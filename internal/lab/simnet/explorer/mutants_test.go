@@ -129,7 +129,6 @@ var recordMutants = []mutant{
 	},
 	{"pending-push", insert("push", "keepPending", "return nil"), []string{explorer.RuleUnpushedAttempt}},
 	{"swept-record", insert("inbox", "HasErasedID", "return len(s.erasures.batches[id.GetSlot()%SweepStepCount]) > 0"), lostCallRules},
-	{"repeated-end", insert("calls", "updateEndRepetition", "return"), []string{explorer.RuleStrandedParty}},
 	{"new-device", insert("phone", "continuesAcknowledgedBinding", "return true"), earlyRingRules},
 	{"displaced-device", insert("phone", "continuesAcknowledgedBinding", "return g.acknowledgedVersion != 0"), earlyRingRules},
 	{
@@ -137,12 +136,6 @@ var recordMutants = []mutant{
 		[]string{simnet.RuleNoRecovery},
 	},
 	{"claim-timeout", insert("phone", "expireClaim", "c.abandonClaim(now); return"), interruptedCallRules},
-	{
-		"suspension-timeout", append(insert("phone", "advanceInvites", `for _, attempt := range t.incoming.ListUndecided() {
-			if t.phone.registration.state == StateSuspending && now >= attempt.Invite.getSilenceTime() { t.releaseInvite(now, attempt) }
-		}`), insert("phone", "getInviteDeadline", "if t.phone.registration.state == StateSuspending { return invite.getSilenceTime() }")...),
-		interruptedCallRules,
-	},
 	{"held-call-id", insert("phone", "releaseHeldAttempt", "c.invite.latestStartTime = clock.Never"), []string{checker.RuleRungAndMissed.Name}},
 	{
 		"moved-envelope", append(insert("lighthouse", "referEnvelope", "return"), insert("phone", "getFragmentPath", "t.hasStalled = false")...),

@@ -9,7 +9,6 @@ import (
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // The caller gets no confirmation, and so has an end record stored that the callee does not need.
@@ -48,20 +47,4 @@ func TestTimeoutThatMeetsALostBindingArrivesAfterItsRestoration(t *testing.T) {
 	responses.Remove()
 	bob.Roam(bob.Region)
 	require.True(t, network.RunUntil(call.HasEnded, 2*time.Minute), "the callee stays in the call")
-}
-
-func TestLostHangupIsRepeatedByTheNextLeader(t *testing.T) {
-	t.Parallel()
-	knownissue.ExpectFailure(t, "the peer waits for its regular probe", func(t *testing.T) {
-		network, alice, bob := startUndisturbedPair(t)
-		call := network.Connect(alice, bob)
-		network.Run(time.Second)
-		for _, portal := range bob.GetPortals() {
-			network.Schedule(7*time.Second, network.Drop(simnet.To(portal), isInCall).Remove)
-		}
-		require.NoError(t, call.Hangup(phone.SideCaller))
-		network.Run(timing.ClosingPeriod + time.Second)
-		crashLeader(network, bob)
-		require.True(t, network.RunUntil(call.HasEnded, 30*time.Second), "the peer waits for its regular probe")
-	})
 }
