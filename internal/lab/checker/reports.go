@@ -235,10 +235,13 @@ func (c *Checker) isPushOf(push *history.Event, call *replay.Call, maxLag time.D
 }
 
 // getMaxPushLag returns how long before its acceptance the push of due may have been requested. A slow gateway can deliver the push
-// of an earlier attempt to one that never reached its leader. Only an attempt that lasts until its timeout without a fault excludes that.
+// of an earlier attempt to one that never reached its leader. Without a fault, an attempt excludes that if it lasts until its timeout, or
+// if it is cancelled and no refusal shows an overload.
 func (c *Checker) getMaxPushLag(due *dueReport) time.Duration {
+	start := due.time - timing.PushLifetime
 	if slices.ContainsFunc(c.listAttempts(due), func(call *replay.Call) bool {
-		return call.Reason == history.ReasonTimeout && !c.faults.hasEventBetween(due.time-timing.PushLifetime, call.Times[replay.Outcome])
+		return (call.Reason == history.ReasonTimeout || call.Reason == history.ReasonCancelled && c.reports.refusalTime < start) &&
+			!c.faults.hasEventBetween(start, call.Times[replay.Outcome])
 	}) {
 		return usualPushLag
 	}

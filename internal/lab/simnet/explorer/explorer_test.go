@@ -23,7 +23,7 @@ import (
 
 var (
 	firstSeed   = flag.Uint64("first-seed", 1, "first seed of TestSeeds and TestFailover")
-	seedCount   = flag.Uint64("seeds", 100, "number of seeds of TestSeeds, and four times that of TestFailover")
+	seedCount   = flag.Uint64("seeds", 120, "number of seeds of TestSeeds, and four times that of TestFailover")
 	maxFailures = flag.Int("max-failures", 5, "number of failing seeds after which TestSeeds stops")
 	ruleNames   = flag.String("rules", "", "comma-separated rules to which the verdict is restricted")
 
