@@ -12,6 +12,7 @@
 - **Cause.** [The leader repeated an end](end-had-one-chance.md) after 8, 16 and 32 s. A best-effort frame leaves no repair at a portal, but a relay holds it until its link has acknowledged it.
   [The callee waited 11 s for a silent caller](gap-ends-waiting-call.md) in place of 5 s, and repeated its fetch or its suspension meanwhile. The caller knows all those times.
 - **Fix.** The repetitions are removed, and both waits are about 5 s again. A suspending phone releases a paused claim without asking its caller.
+  The same dumps then show nothing after 8.3 s and 9.1 s. The second is 3 s later than at 8bd45e4d, which equals the time for which a portal now holds a repair policy.
 - **What else was considered.** A phone that waits silently must still fetch the report after 11 s. If it suspends without the report, a missed call stays unreported until its next wake, which may be days later.
 - **Cost.** The two [known issues](../../docs/known-issues.md#silence-has-more-than-one-cause) are open again. The explorer requires a call to a sleeping phone to survive only a gap of 2 s.
 - **Not changed.** If a push takes 8 to 10 s, the callee's last frame can follow the caller's by 17.5 s, as at 8bd45e4d.
