@@ -147,5 +147,6 @@ func TestPlantedPushTokensAreFound(t *testing.T) {
 	options.Secrets.PushTokens = []string{"a-unique-part-of-an-endpoint"}
 	require.NoError(t, os.WriteFile(filepath.Join(channelDirectory, "seed"), file.Seed, 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(routers.ListRouters(topology.Portal)[0].Directory, "planted"), []byte(options.Secrets.PushTokens[0]), 0o600))
-	require.Equal(t, []string{"lighthouse log: push tokens", "lighthouse memory: push tokens", "portal disk: push tokens"}, listFindings(runCallAudit(t, options)))
+	result := runCallAudit(t, options)
+	require.Equal(t, []string{"lighthouse log: push tokens", "lighthouse memory: push tokens", "portal disk: push tokens"}, listFindings(result), result.Findings)
 }
