@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +26,10 @@ const (
 )
 
 const homeCallCount = 24 * homeCallKindCount
+
+// homeCallInterval separates the calls, which have a random order. Simultaneous ones would reach a lighthouse in one batch for each path, and the
+// bytes that a Raft entry shares among its records would then divide the phones by their peers' homes.
+const homeCallInterval = 30 * time.Millisecond
 
 // homeCheck places calls within the global home and across the border of a regional one, and compares what they leave.
 type homeCheck struct {
@@ -106,12 +111,16 @@ func (c *homeCheck) callAndSearch(ctx context.Context, options Options, issuer *
 
 // ringAndCancel leaves a record of each call, and returns once the routers may keep nothing else of it.
 func (c *homeCheck) ringAndCancel(ctx context.Context, region topology.GroupID) error {
-	s, callers := c.phones, c.phones.parties[:homeCallCount]
+	s, callers := c.phones, slices.Clone(c.phones.parties[:homeCallCount])
+	rand.Shuffle(len(callers), func(a, b int) { callers[a], callers[b] = callers[b], callers[a] })
 	if err := s.logIn(ctx, region); err != nil {
 		return err
 	}
 	for _, caller := range callers {
 		caller.dialTime, caller.descriptionSize, caller.peer.defersAcknowledgment = 0, arrivalDescriptionSize, true
+		if err := s.runTimersFor(ctx, homeCallInterval); err != nil {
+			return err
+		}
 	}
 	if err := s.runTimersUntil(ctx, "ring", s.all, func(p *testPhone) bool { return p.role == roleCaller || p.call != phone.CallID{} }); err != nil {
 		return err
@@ -120,6 +129,9 @@ func (c *homeCheck) ringAndCancel(ctx context.Context, region topology.GroupID) 
 		_ = caller.core.Cancel(clock.Now(), caller.call) // It fails if the attempt was refused.
 		caller.handleEvents()
 		caller.dialTime = clock.Never
+		if err := s.runTimersFor(ctx, homeCallInterval); err != nil {
+			return err
+		}
 	}
 	if err := s.runUntil(ctx, "cancel", s.all, func(p *testPhone) bool { return p.core.IsIdle() }); err != nil {
 		return err

@@ -28,6 +28,7 @@ func TestLeaksOfSilentPartiesAndRegistrationsAreFound(t *testing.T) {
 	t.Parallel()
 	const planted = "github.com/vanterra/mist/internal/lab/audit/testdata/planted"
 	executable := overlaytest.BuildBinary(t, []overlaytest.Patch{
+		{Package: "audit", Function: "checkWakes", Statement: "return"}, // That check has tests of its own, and takes 2 minutes.
 		{Package: "phone", Function: "handleEndReceipt", Statement: "return"},
 		{Package: "phone", Function: "sealRequest", Statement: "g.login.isSpineGroupCommitted = false"},
 		{Package: "phonenet", Function: "invalidateConnection", Statement: "return"},

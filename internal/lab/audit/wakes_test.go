@@ -56,7 +56,8 @@ func TestAbandonedAttachmentsAndANewFieldAreFound(t *testing.T) {
 	clustertest.SkipIfShort(t)
 	t.Parallel()
 	executable, _ := buildPlantedBinary(t, []overlaytest.Patch{
-		{Package: "portal", Function: "completeHandshake", Statement: `planted.CountPacket(now, from.IP)`},
+		{Package: "portal", Function: "completeHandshake", Statement: `planted.CountPacket(0, from.IP)`},
+		{Package: "portal", Function: "forwardUp", Statement: `if request.Class == wire.ClassInCall { planted.CountPacket(0x5a5a, entry.endpoint.IP) }`},
 		{Package: "portal", Function: "insertEntry", Statement: `planted.Keep(nil); entry.remainingSweeps = 99`},
 	})
 	findings := checkWakes(t, executable)
@@ -64,6 +65,6 @@ func TestAbandonedAttachmentsAndANewFieldAreFound(t *testing.T) {
 		require.Contains(t, findings, "among phones with "+conditions+" that are awake, the number of copies of its address")
 	}
 	require.Contains(t, findings, "among phones with any link that are asleep again, the number of copies of its address")
-	// These phones abandon no handshake, so only the planted record shows their wakes.
+	// These phones abandon no handshake, so only the constant in the planted record shows their calls.
 	require.Contains(t, findings, "among phones with a due renewal that are awake, the byte at offset")
 }
