@@ -22,6 +22,7 @@ const (
 	// minMatchingRecords must have a field at the same offset. Anything can lie beside one or two by chance.
 	minMatchingRecords = 5
 	nanosecondsName    = "a time in nanoseconds"
+	unixTimeName       = "a Unix time"
 )
 
 // storedSources are the sources in which a lighthouse may hold a record.
@@ -89,7 +90,8 @@ func (c *recordCheck) searchContents(ctx context.Context, result *Result) error 
 func (c *recordCheck) reportContents(result *Result, fields map[recordField]fieldMatches, isStored map[Source]map[int]bool) {
 	for field, matches := range fields {
 		count := len(matches.callIndexes)
-		if count >= minMatchingRecords && (field.name != nanosecondsName || c.coversOneState(matches.callIndexes, isStored[field.source])) {
+		mayBePeriodic := field.name == nanosecondsName || field.name == unixTimeName && field.source == Memory
+		if count >= minMatchingRecords && (!mayBePeriodic || c.coversOneState(matches.callIndexes, isStored[field.source])) {
 			example := fmt.Sprintf("%s at offset %+d from %s", field.name, field.offset, field.anchor)
 			result.addMatch(Finding{topology.Lighthouse, matches.router.Name, field.source, RecordContents, count, example})
 		}
@@ -108,7 +110,7 @@ func (c *recordCheck) reportContents(result *Result, fields map[recordField]fiel
 }
 
 // coversOneState reports whether isMatch holds all stored calls whose callees have rung, or all others. Periodic work, such as the
-// renewal of a lease, leaves objects with a time in the heap between records, and so beside some of them.
+// renewal of a lease or a status message, leaves objects with a time in the heap between records, and so beside some of them.
 func (c *recordCheck) coversOneState(isMatch, isStored map[int]bool) bool {
 	isCovered := map[bool]bool{}
 	for callIndex := range isStored {
@@ -140,7 +142,7 @@ func (c *recordCheck) findFields(context *stateContext, call *recordedCall, foun
 	}
 	for offset := range len(context) - 7 {
 		if c.window.hasUnixTime(context[offset:]) {
-			found("a Unix time", offset)
+			found(unixTimeName, offset)
 		}
 	}
 }

@@ -30,8 +30,8 @@
 // nothing. It cancels the calls, waits 12 s, and finds their records in the lighthouses' memory and files:
 //
 //   - contents of call records: The caller's identity, a handle of a lighthouse, either party's route, or a time of the calls in seconds or
-//     finer, at one offset from the call ID or the invite's end in five records. A time in nanoseconds, which the heap has
-//     everywhere, must be there in all records that have rung, or in all others.
+//     finer, at one offset from the call ID or the invite's end in five records. A time in nanoseconds, or any time in memory, which periodic
+//     work leaves everywhere in the heap, must be there in all records that have rung, or in all others.
 //   - acknowledged call records: Any 31 bytes of an invite's first fragment, or a callee's handle for its caller, once a
 //     checkpoint and then a garbage collection are due after the acknowledgment. This search is the audit's last.
 //
