@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -97,6 +98,8 @@ type mover struct {
 	// proposedVersions holds the latest version of each slot that this leader has put in entries.
 	proposedVersions map[int]uint64
 	exports          []*slotExport
+	// confirmedMoves holds, for each slot that the group keeps for its return, the outgoing move that the target has confirmed. It needs no export.
+	confirmedMoves map[int]topology.Move
 	// receipts wait until the queue of entries is short, which paces the source.
 	receipts   []moveMessage
 	reviewTime clock.Time
@@ -112,7 +115,7 @@ func newMover(group *group, scheduler *scheduler, ownership *ownership, losses *
 	return &mover{
 		environment: group.environment, scheduler: scheduler, ownership: ownership, table: ownership.store.table, group: group, spineLinks: &group.spineLinks,
 		id: drawNonzero(group.environment.Random), proposedVersions: map[int]uint64{}, losses: losses, reviewTime: distantPast,
-		exportedTombstones: map[topology.Move]tombstone.Exported{},
+		exportedTombstones: map[topology.Move]tombstone.Exported{}, confirmedMoves: map[int]topology.Move{},
 	}
 }
 
@@ -153,17 +156,29 @@ func (m *mover) reviewMoves(now clock.Time) {
 			queries = addQuery(queries, returning, slot)
 		}
 	}
-	m.exports = slices.DeleteFunc(m.exports, func(export *slotExport) bool { return !m.isNextMove(export.move, &export.slots) })
+	m.exports = slices.DeleteFunc(m.exports, func(export *slotExport) bool {
+		return !m.isNextMove(export.move, &export.slots) || m.selectUnconfirmedSlots(export.move, &export.slots) != export.slots
+	})
 	if len(queries) == 0 {
 		clear(m.exportedTombstones)
 	}
 	for index := range queries {
 		query := &queries[index]
 		m.sendMessage(now, query, nil)
-		if query.Move.Source == m.ownership.view.Self.Group {
-			m.startExport(query.Move, &query.Slots)
+		if slots := m.selectUnconfirmedSlots(query.Move, &query.Slots); query.Move.Source == m.ownership.view.Self.Group && slots != (slotSet{}) {
+			m.startExport(query.Move, &slots)
 		}
 	}
+}
+
+// selectUnconfirmedSlots returns the slots for which confirmedMoves does not hold move.
+func (m *mover) selectUnconfirmedSlots(move topology.Move, slots *slotSet) (unconfirmed slotSet) {
+	for slot := range slots.iterateSlots() {
+		if m.confirmedMoves[slot] != move {
+			unconfirmed.add(slot)
+		}
+	}
+	return unconfirmed
 }
 
 func addQuery(queries []moveMessage, move topology.Move, slot int) []moveMessage {
@@ -197,6 +212,8 @@ func (m *mover) handleMessage(now clock.Time, from *topology.Router, message *mo
 	case message.Kind == moveReceipt && isOutgoing:
 		m.handleReceipt(now, message)
 	case message.Kind == moveQuery:
+		// A target queries only unfinished moves, so it has lost its data if it had confirmed this one.
+		maps.DeleteFunc(m.confirmedMoves, func(slot int, confirmed topology.Move) bool { return confirmed == move && message.Slots.contains(slot) })
 		m.confirmMove(now, message)
 	case message.Kind == moveConfirmation:
 		m.handleConfirmation(now, message)
@@ -231,6 +248,10 @@ func (m *mover) handleConfirmation(now clock.Time, confirmation *moveMessage) {
 		case move != confirmation.Move:
 		case isReturning:
 			m.proposeSlotState(slot, move, slotReleased)
+			if m.confirmedMoves[slot] != move {
+				m.confirmedMoves[slot] = move
+				m.requestReview()
+			}
 		case move.Source == m.ownership.view.Self.Group:
 			m.proposeSlotState(slot, move, slotErased)
 		default:
