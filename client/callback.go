@@ -22,7 +22,8 @@ var (
 )
 
 // RequestCallback asks a hotline to call back when an operator is free, and so gives it this phone's address. It returns when the
-// hotline has stored the request durably, and keeps trying until ctx ends. The hotline may have the request even after an error.
+// hotline has stored the request durably, and keeps trying until ctx ends. The hotline may have the request even after an error. It also
+// returns nil if the user rejects the callback, or reaches an operator, before the confirmation.
 //
 // A call that waits at that hotline passes its position to the request, and ends with ReasonCallbackRequested. A member has at most
 // one request, so a repetition is harmless. The callback is an incoming call for which [Call.IsCallback] is true.
