@@ -30,6 +30,8 @@ type deviceState struct {
 	BindingVersion uint64 `json:"binding_version,omitempty"`
 	// SupersedingVersion is set from ErrSuperseded to the next registration. Earlier releases ignore it.
 	SupersedingVersion uint64 `json:"superseding_version,omitempty"`
+	// HasLoggedOut is set from a logout to the next registration. Earlier releases ignore it.
+	HasLoggedOut bool `json:"logged_out,omitempty"`
 	// Suspension is set for as long as a push can start the phone. It is replaced, never modified.
 	Suspension *savedRecord `json:"suspension,omitempty"`
 	// Ends is set while the network has not stored the end of a call. It holds no identity and no time.
@@ -129,7 +131,7 @@ func (s *store) loadLifecycle(now clock.Time) lifecycle.SavedState {
 	}
 	return lifecycle.SavedState{
 		Version: s.state.BindingVersion, SupersedingVersion: s.state.SupersedingVersion, Record: s.record,
-		IsSubscriptionRefused: s.state.IsSubscriptionRefused, Ends: string(s.state.Ends),
+		IsSubscriptionRefused: s.state.IsSubscriptionRefused, HasLoggedOut: s.state.HasLoggedOut, Ends: string(s.state.Ends),
 	}
 }
 
@@ -137,6 +139,7 @@ func (s *store) loadLifecycle(now clock.Time) lifecycle.SavedState {
 func (s *store) saveLifecycle(saved lifecycle.SavedState, route *savedRoute, credential *savedCredential) {
 	s.state.BindingVersion, s.state.SupersedingVersion = saved.Version, saved.SupersedingVersion
 	s.state.IsSubscriptionRefused, s.state.Ends = saved.IsSubscriptionRefused, []byte(saved.Ends)
+	s.state.HasLoggedOut = saved.HasLoggedOut
 	s.state.HasLostDevice = s.state.HasLostDevice && saved.Version == 0
 	if saved.Record == nil {
 		s.state.Suspension = nil

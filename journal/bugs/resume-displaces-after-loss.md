@@ -7,6 +7,7 @@
   A device whose tombstone or logout the spines have kept does not replace such a login.
 - **Options.** The group could refuse these logins for 15 minutes after a loss. That would keep new members out, and would not protect a holder that sleeps.
 - **Tests replaced.** `TestAcknowledgedLoginWithoutTakeoverStandsAfterALossOfData` required the bug. The oracle now lets such a device ring only until the holder is acknowledged again.
-- **What remains.** The second device rings until the holder returns, which ends its calls. It also answers the queries of the holder's peers with GONE. A device that had logged out without ever displacing another looks like the holder, and displaces it
-  (`TestLoggedOutDeviceDoesNotReplaceALoginThatFollowsALossOfData` is expected to fail). A phone that saved its logout, and then claimed no version, would fix that.
+- **What remains.** The second device rings until the holder returns, which ends its calls. It also answers the queries of the holder's peers with GONE.
+  `TestHolderThatReturnsAfterALossOfDataEndsNoCallOfAnotherDevice` and `TestNewDeviceEndsNoCallOfTheHolderAfterALossOfData` are expected to fail.
+  A device that kept silent instead would leave the peer's call connected for ever if the holder never returns. The fix also caused [a regression](logged-out-device-reverts-login.md).
 - **Tests.** `TestLoginWithoutTakeoverDisplacesNoHolderAfterALossOfData`, `TestEarlierDevicesDoNotReplaceALoginThatFollowsALogoutAndALossOfData`.

@@ -19,8 +19,19 @@ func (c *Config) SetSupersedingVersion(version uint64) {
 	}
 }
 
+// HasLoggedOut is true from EventLoggedOut to the next commit. A driver saves it for RestoreLogout.
+func (p *Phone) HasLoggedOut() bool { return p.registration.hasLoggedOut }
+
+// RestoreLogout gives a new phone the result of HasLoggedOut in the device's previous process.
+func (p *Phone) RestoreLogout(hasLoggedOut bool) { p.registration.hasLoggedOut = hasLoggedOut }
+
 // reportSuperseded takes the phone offline. g.version must include the version of the reply or notice.
 func (g *registration) reportSuperseded() {
+	if g.hasLoggedOut && g.version < g.heldVersion {
+		// The other device has logged in after a loss of data. Its logout would not reach a superseding version above heldVersion.
+		g.phone.goOffline(EventSuperseded, ReasonSuperseded)
+		return
+	}
 	if !g.phone.config.isSuperseded {
 		g.heldVersion++ // After a loss of data, a notice may name the phone's own version.
 	}
@@ -28,7 +39,15 @@ func (g *registration) reportSuperseded() {
 	g.phone.goOffline(EventSuperseded, ReasonSuperseded)
 }
 
+// omitsHeldVersion reports whether a request must not replace a binding of a lower version. A device that has logged out has no binding
+// to restore, so it claims its version only after a conflict has shown that no other device is logged in.
+func (g *registration) omitsHeldVersion() bool {
+	return g.isDisplaced() || g.hasLoggedOut && !g.login.hasReply && !g.isTakingOver()
+}
+
+func (g *registration) isTakingOver() bool { return g.state == StateLoggingIn && g.login.takeover }
+
 // isDisplaced reports whether the device has been superseded since its last commit, and is not taking over.
 func (g *registration) isDisplaced() bool {
-	return g.phone.config.isSuperseded && (g.state != StateLoggingIn || !g.login.takeover)
+	return g.phone.config.isSuperseded && !g.isTakingOver()
 }

@@ -205,6 +205,7 @@ func (p *Phone) goOffline(kind EventKind, reason Reason) {
 	if kind == EventSuperseded && p.isLogoutDeferred() {
 		kind = EventLoggedOut // No route leads to this device any more.
 	}
+	p.registration.hasLoggedOut = p.registration.hasLoggedOut || kind == EventLoggedOut
 	p.emitEvent(Event{Kind: kind})
 	p.registration.endTenure(reason)
 	p.registration.pushState, p.outbox = nil, outbox{} // The lighthouses answer the peers with wire.ReasonGone.

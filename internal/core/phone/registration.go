@@ -54,6 +54,8 @@ type registration struct {
 	isTenureAcknowledged bool
 	// renewsTenure is set from renewTenureForEnds to the commit of the new tenure, which needs no acknowledgment of its own.
 	renewsTenure bool
+	// hasLoggedOut is set from EventLoggedOut to the next commit.
+	hasLoggedOut bool
 }
 
 // resumption lets the next request omit the public-key operations of the phone-lighthouse layer.
@@ -211,7 +213,7 @@ func (g *registration) handleRegistrationReply(now clock.Time, reply *signaling.
 	}
 	// A lower version is from a delayed reply or a deposed leader. One that persists means that an
 	// operator rebuilt the group from an old disk, and the phone would otherwise never register again.
-	if reply.Version < g.version && !g.isDisplaced() && (r.isCommitted || r.transmissionCount < maxUnansweredCount) {
+	if reply.Version < g.version && !g.omitsHeldVersion() && (r.isCommitted || r.transmissionCount < maxUnansweredCount) {
 		return
 	}
 	r.unansweredCount, g.phone.config.VersionHint = 0, 0
@@ -334,7 +336,7 @@ func (g *registration) adoptBinding(now clock.Time, reply *signaling.Registratio
 	r.isCommitted, r.previous, g.binding, g.login.isSpineGroupCommitted = true, g.binding, r.route, true
 	r.timer = now.Add(g.phone.host.drawInterval(timing.FenceSchedule, 1))
 	g.version, g.heldVersion, g.tenure, g.login.isCommitted = reply.Version, reply.Version, reply.Tenure, true
-	g.phone.config.isSuperseded, g.login.isFailingOver = false, false
+	g.phone.config.isSuperseded, g.hasLoggedOut, g.login.isFailingOver = false, false, false
 	if wasUnreachable {
 		g.phone.calls.resumeCalls(now)
 	}

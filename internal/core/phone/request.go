@@ -75,7 +75,7 @@ func (g *registration) prepareRequest(now clock.Time, transmissionCount uint8) b
 	r := &request{id: drawNonzero[uint64](g.phone.host.config.Random), expectedVersion: g.version, isKeyRequest: g.phone.needsKeyRequest()}
 	if g.state == StateLoggingIn {
 		r.expectedVersion = max(g.version, g.phone.config.VersionHint)
-		if g.isDisplaced() {
+		if g.omitsHeldVersion() {
 			r.expectedVersion = max(g.version, g.heldVersion)
 		}
 	}
@@ -154,7 +154,7 @@ func (g *registration) sealRegistration(r *request, lighthouse topology.GroupKey
 	if g.isWaking() && !g.login.takeover && g.phone.host.config.PreviewCall == nil {
 		message.ClaimNonce = g.phone.calls.incoming.GetNonce()
 	}
-	if g.isDisplaced() {
+	if g.omitsHeldVersion() {
 		message.HeldVersion, message.HeldTenure = 0, 0
 	}
 	token := g.getTokenUpload()

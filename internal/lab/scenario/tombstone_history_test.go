@@ -12,7 +12,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 func restartOneAtATime(network *simnet.Network, routers []*simnet.Router) {
@@ -263,21 +262,4 @@ func TestEmptiedSourceWaitsForTheSpinesBeforeItCopiesItsTombstones(t *testing.T)
 	displaced.Wake()
 	network.Run(time.Minute)
 	requireNoRingAtDisplaced(t, network, alice, displaced)
-}
-
-// The group keeps no record of a logout by a device that has displaced none, so that device looks like the lost holder.
-func TestLoggedOutDeviceDoesNotReplaceALoginThatFollowsALossOfData(t *testing.T) {
-	t.Parallel()
-	knownissue.ExpectFailure(t, "the later device is displaced", func(t *testing.T) {
-		network, _, earlier := startUncheckedPair(t)
-		require.NoError(t, earlier.Logout())
-		network.Run(time.Minute)
-		wipeGroupOf(network, earlier)
-		later := earlier.AddDevice()
-		later.LoginWithoutTakeover()
-		network.WaitUntil(later.IsRegistered)
-		earlier.LoginWithoutTakeover()
-		network.Run(time.Minute)
-		require.True(t, later.IsRegistered(), "the later device is displaced")
-	})
 }

@@ -89,6 +89,8 @@ type Phone struct {
 	incarnation                uint64
 	// supersedingVersion is the last result of GetSupersedingVersion. It survives a reboot.
 	supersedingVersion uint64
+	// hasLoggedOut is the same for HasLoggedOut.
+	hasLoggedOut bool
 	// savedEnds is the last result of EncodeEnds. It survives a reboot.
 	savedEnds []byte
 	// directory is the newest one that the phone has fetched. It survives a reboot.
@@ -197,6 +199,7 @@ func (p *Phone) newCore() *phone.Phone {
 	}
 	config.SetSupersedingVersion(p.supersedingVersion)
 	core.Initialize(p.host, config)
+	core.RestoreLogout(p.hasLoggedOut)
 	if err := core.RestoreEnds(p.savedEnds); err != nil {
 		panic(err)
 	}
@@ -381,7 +384,7 @@ func (p *Phone) advance() {
 // serveCore takes the events of the core and sets its timer.
 func (p *Phone) serveCore() {
 	if p.IsPowered() {
-		p.supersedingVersion, p.savedEnds = p.core.GetSupersedingVersion(), p.core.EncodeEnds()
+		p.supersedingVersion, p.hasLoggedOut, p.savedEnds = p.core.GetSupersedingVersion(), p.core.HasLoggedOut(), p.core.EncodeEnds()
 	}
 	p.drainEvents()
 	if p.application != nil && p.application.process != nil {

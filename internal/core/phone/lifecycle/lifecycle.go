@@ -70,6 +70,8 @@ type SavedState struct {
 	Record *Record
 	// IsSubscriptionRefused is set from a phone.ErrSubscriptionGone until the phone accepts a subscription.
 	IsSubscriptionRefused bool
+	// HasLoggedOut is the result of phone.Phone.HasLoggedOut.
+	HasLoggedOut bool
 	// Ends is the result of phone.Phone.EncodeEnds.
 	Ends string
 }
@@ -99,6 +101,7 @@ type Lifecycle struct {
 // New returns the lifecycle of an offline phone, whose configuration has the versions of saved.
 func New(core *phone.Phone, driver Driver, saved SavedState) *Lifecycle {
 	_ = core.RestoreEnds([]byte(saved.Ends)) // The first Reconcile erases a damaged value.
+	core.RestoreLogout(saved.HasLoggedOut)
 	return &Lifecycle{core: core, driver: driver, saved: saved, written: saved}
 }
 
@@ -192,6 +195,7 @@ func (l *Lifecycle) saveRecord(now clock.Time, event *phone.Event) {
 
 func (l *Lifecycle) saveChanges() {
 	l.saved.SupersedingVersion, l.saved.Ends = l.core.GetSupersedingVersion(), string(l.core.EncodeEnds())
+	l.saved.HasLoggedOut = l.core.HasLoggedOut()
 	if l.saved != l.written {
 		l.written = l.saved
 		l.driver.SaveState(l.saved)
