@@ -9,16 +9,14 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-const (
-	// tombstoneDelay bounds the time from a takeover until the spines have stored its tombstone.
-	tombstoneDelay = 3 * time.Second
-	// maxAcknowledgmentDelay is how long before another device's acknowledgment a request may have arrived, and still commit after it.
-	maxAcknowledgmentDelay = 2 * timing.MaxFrameLifetime
-)
+// maxAcknowledgmentDelay is how long before another device's acknowledgment a request may have arrived, and still commit after it.
+const maxAcknowledgmentDelay = 2 * timing.MaxFrameLifetime
 
 // holder follows which device holds an identity, also across a loss of all disks, after which package checker waives P2.
 type holder struct {
 	device uint64
+	// hasLoggedOut is set from the EventLoggedOut of device to its next request for a binding.
+	hasLoggedOut bool
 	// startTime is the first acknowledgment of device since that of another.
 	startTime time.Duration
 	// takeoverTimes is keyed by device. It and logoutTime hold the arrival of the latest request.
@@ -45,7 +43,13 @@ func (h *holder) addRequest(now time.Duration, sender *simnet.Phone, registratio
 	}
 	if registration.Logout {
 		h.logoutTime = now
+	} else if registration.Device == h.device {
+		h.hasLoggedOut = false
 	}
+}
+
+func (h *holder) addLogout(p *simnet.Phone) {
+	h.hasLoggedOut = h.hasLoggedOut || h.devices[p] == h.device
 }
 
 func (h *holder) addReply(now time.Duration, recipient *simnet.Phone, reply *signaling.RegistrationReply) {
@@ -55,14 +59,15 @@ func (h *holder) addReply(now time.Duration, recipient *simnet.Phone, reply *sig
 	}
 }
 
-// hasOutlastedLoss reports whether the group has lost all disks at lossTime, and must still know the holder.
+// hasOutlastedLoss reports whether the group has lost all disks at lossTime, and must still know the holder. A takeover is acknowledged
+// only once a spine has its tombstone.
 func (h *holder) hasOutlastedLoss(lossTime time.Duration) bool {
-	return h.device != 0 && lossTime != 0 && (h.startTime+tombstoneDelay < lossTime || h.startTime > lossTime)
+	return h.device != 0 && lossTime != 0
 }
 
 // addAcknowledgment ignores a device that has restored its binding without a takeover or a logout. A device that has never
 // held the identity restores nothing: an emptied group cannot tell its login from that of a new identity. It does not
-// replace the holder either.
+// replace the holder either, unless that has logged out.
 func (h *holder) addAcknowledgment(now time.Duration, p *simnet.Phone) {
 	device := h.devices[p]
 	requestTime := max(h.logoutTime, h.takeoverTimes[device])
@@ -70,10 +75,10 @@ func (h *holder) addAcknowledgment(now time.Duration, p *simnet.Phone) {
 	switch {
 	case device == h.device:
 		h.substitutes = nil
-	case isFirstLogin && h.device != 0 && requestTime < p.Identity.LossTime:
+	case isFirstLogin && h.device != 0 && !h.hasLoggedOut && requestTime < p.Identity.LossTime:
 		h.substitutes = append(h.substitutes, device)
-	case !h.hasOutlastedLoss(p.Identity.LossTime) || requestTime > h.startTime-maxAcknowledgmentDelay:
-		h.device, h.startTime, h.substitutes = device, now, nil
+	case isFirstLogin && h.hasLoggedOut || !h.hasOutlastedLoss(p.Identity.LossTime) || requestTime > h.startTime-maxAcknowledgmentDelay:
+		h.device, h.hasLoggedOut, h.startTime, h.substitutes = device, false, now, nil
 	}
 }
 

@@ -121,6 +121,8 @@ func (o *Oracle) ObserveEvent(event *simnet.Event) {
 	switch {
 	case event.Kind == phone.EventRegistered:
 		o.getHolder(event.Phone.Identity).addAcknowledgment(event.Time, event.Phone)
+	case event.Kind == phone.EventLoggedOut:
+		o.getHolder(event.Phone.Identity).addLogout(event.Phone)
 	case event.Call == nil:
 	case event.Kind == phone.EventRing:
 		o.checkRing(event)
