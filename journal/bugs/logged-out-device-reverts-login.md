@@ -8,5 +8,6 @@
 - **Options.** A phone that forgot its version would need no new field. After a loss its version would then fall below the tombstones of the devices that it had displaced, and one of those could replace it.
 - **Cost.** None without a loss, because that first request already met a conflict after a restart. After a loss it takes one more round trip.
 - **Limits.** The phone does not know of a logout that an earlier release made, or whose acknowledgment it did not get. A login that commits between its two requests is still displaced.
+- **Oracle.** It now forgets a holder that has logged out, and so finds this bug. It no longer exempts a takeover in the 3 s before a loss.
 - **Tests.** `TestLoggedOutDeviceDoesNotReplaceALoginThatFollowsALossOfData`, `TestLoggedOutProfileDisplacesNoDeviceAfterItsGroupLosesAllDisks`,
   `TestLoggedOutDeviceContinuesItsVersionAfterALossOfData`, `TestDeviceThatHasResumedAfterItsLogoutRestoresItsBinding`.
