@@ -34,7 +34,8 @@ func TestSuspendHonorsItsContextWhileAWriteStalls(t *testing.T) {
 	t.Parallel()
 	knownissue.ExpectFailure(t, "Suspend has not returned", func(t *testing.T) {
 		f := startWakeFixture(t)
-		storage := &stallingStorage{Storage: client.NewDirectoryStorage(f.callee.GetDirectory()), stalled: make(chan struct{}), released: make(chan struct{})}
+		directory := localphonetest.NewProfile(t, f.network, "Carol").GetDirectory()
+		storage := &stallingStorage{Storage: client.NewDirectoryStorage(directory), stalled: make(chan struct{}), released: make(chan struct{})}
 		defer close(storage.released)
 		f.logInCalleeWith(t, storage)
 		subscription, _ := f.createSubscription(t)
