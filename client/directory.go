@@ -2,9 +2,9 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"reflect"
-	"slices"
 	"sync"
 
 	"github.com/vanterra/mist/client/internal/transport"
@@ -19,16 +19,12 @@ import (
 // knownDirectory is what a profile knows about its network. See journal/directory-for-members.md.
 type knownDirectory struct {
 	bootstrap *topology.Bootstrap
-	// earlierFiles holds the bootstrap files that bootstrap has replaced.
-	earlierFiles []*topology.Bootstrap
 	// anchor is the bootstrap file from which the phone's trust derives. setBootstrap does not change it.
 	anchor *topology.Bootstrap
 	// cache is nil unless the profile has a directory of the bootstrap file's network.
 	cache *topology.DirectoryCache
 	// directory has the portals of both. Until the phone has an acceptable version, it has no group keys, and states the oldest such version.
 	directory *topology.Directory
-	// fallback is nil once the phone has registered with the keys of directory.
-	fallback *topology.Fallback
 }
 
 // readKnownDirectory ignores a missing or corrupt cache, which the phone downloads again.
@@ -41,12 +37,10 @@ func (p *Profile) readKnownDirectory() (known knownDirectory, err error) {
 	if err != nil {
 		return known, addLocation(p.storage, bootstrapFileName, err)
 	}
-	anchor := &topology.Directory{Version: bootstrap.GetOldestVersion(p.GetAddress().value.Home), Authorities: bootstrap.Authorities}
-	known = knownDirectory{bootstrap: bootstrap, earlierFiles: parseEarlierBootstraps(contents), anchor: bootstrap, directory: anchor}
-	anchor.Regions = known.listBootstrapRegions()
+	anchor := &topology.Directory{Version: cmp.Or(bootstrap.OldestVersion, bootstrap.Version), Authorities: bootstrap.Authorities, Regions: bootstrap.Regions}
+	known = knownDirectory{bootstrap: bootstrap, anchor: bootstrap, directory: anchor}
 	if encoded, err := p.storage.Read(directoryFileName); err == nil {
-		if cache, fallback, err := topology.ParseProfileCache(encoded, bootstrap); err == nil {
-			known.fallback = restrictFallback(fallback, bootstrap, anchor.Version)
+		if cache, err := topology.ParseProfileCache(encoded, bootstrap); err == nil {
 			known.setCache(cache)
 		}
 	}
@@ -55,14 +49,6 @@ func (p *Profile) readKnownDirectory() (known knownDirectory, err error) {
 		known.directory.Version, known.directory.Authorities = anchor.Version, anchor.Authorities
 	}
 	return known, nil
-}
-
-// restrictFallback applies the oldestVersion of bootstrap, and its authorities if those are newer. fallback may be nil.
-func restrictFallback(fallback *topology.Fallback, bootstrap *topology.Bootstrap, oldestVersion uint64) *topology.Fallback {
-	if fallback == nil || bootstrap.Version <= fallback.Version {
-		return fallback
-	}
-	return &topology.Fallback{Version: max(fallback.Version, oldestVersion), Authorities: bootstrap.Authorities}
 }
 
 func (p *Profile) readBootstrap() ([]byte, error) {
@@ -78,8 +64,7 @@ func (p *Profile) readDirectory() (*topology.Directory, error) {
 func (k *knownDirectory) isComplete() bool { return len(k.directory.Slots) > 0 }
 
 func (k *knownDirectory) setCache(cache *topology.DirectoryCache) {
-	k.cache, k.directory = cache, cache.MergeBootstrap(k.bootstrap, k.earlierFiles...)
-	k.directory.Fallback = k.fallback
+	k.cache, k.directory = cache, cache.MergeBootstrap(k.bootstrap)
 }
 
 // removeKeys makes a phone download the directory before it registers. It still avoids the revoked portals of its links.
@@ -89,27 +74,20 @@ func (k *knownDirectory) removeKeys() {
 	}
 }
 
-func (k *knownDirectory) listBootstrapRegions() []topology.Region {
-	return k.bootstrap.MergeRegions(k.earlierFiles...)
-}
-
-// setBootstrap adopts the portals of bootstrap and earlierFiles, and not their authorities.
-func (k *knownDirectory) setBootstrap(bootstrap *topology.Bootstrap, earlierFiles []*topology.Bootstrap) {
-	k.bootstrap, k.earlierFiles = bootstrap, earlierFiles
+// setBootstrap adopts the portals of bootstrap, and not its authorities.
+func (k *knownDirectory) setBootstrap(bootstrap *topology.Bootstrap) {
+	k.bootstrap = bootstrap
 	directory := *k.directory
-	directory.Regions = k.listBootstrapRegions()
+	directory.Regions = bootstrap.Regions
 	if k.cache != nil {
-		directory.Regions = k.cache.MergeBootstrap(bootstrap, earlierFiles...).Regions
+		directory.Regions = k.cache.MergeBootstrap(bootstrap).Regions
 	}
 	k.directory = &directory
 }
 
-// isBootstrapAhead reports whether a bootstrap file may lead to portals of region that the phone does not know.
+// isBootstrapAhead reports whether the bootstrap file may lead to portals of region that the phone does not know.
 func (k *knownDirectory) isBootstrapAhead(region *topology.Region) bool {
-	isAhead := func(file *topology.Bootstrap) bool {
-		return file.Version > k.directory.Version || file.Version == k.directory.Version && region.EncryptedCount > 0
-	}
-	return isAhead(k.bootstrap) || slices.ContainsFunc(k.earlierFiles, isAhead)
+	return k.bootstrap.Version > k.directory.Version || k.bootstrap.Version == k.directory.Version && region.EncryptedCount > 0
 }
 
 // bootstrapFile is the part of a Phone that follows the profile's bootstrap file.
@@ -149,16 +127,15 @@ func (p *Phone) changeBootstrap(change func() error) error {
 	if err != nil {
 		return err
 	}
-	earlierFiles := parseEarlierBootstraps(contents)
-	return p.runStep(func(now clock.Time) error { p.adoptBootstrap(now, signed, earlierFiles); return nil })
+	return p.runStep(func(now clock.Time) error { p.adoptBootstrap(now, signed); return nil })
 }
 
-func (p *Phone) adoptBootstrap(now clock.Time, signed []byte, earlierFiles []*topology.Bootstrap) {
+func (p *Phone) adoptBootstrap(now clock.Time, signed []byte) {
 	bootstrap, err := topology.VerifyBootstrap(signed, p.store.directory.Authorities)
 	if err != nil || reflect.DeepEqual(bootstrap, p.store.bootstrap) {
 		return // Another network's file takes effect at the next Start.
 	}
-	p.store.setBootstrap(bootstrap, earlierFiles)
+	p.store.setBootstrap(bootstrap)
 	p.host.SetDirectory(p.getPermittedDirectory())
 	p.bootstrapFile.isPreferred = p.getState() != lifecycle.StateOnline
 	if p.sockets != nil && p.cancelSearch != nil && !p.isSearchOptional {
@@ -225,26 +202,13 @@ func (p *Phone) handleDirectoryEvent(now clock.Time, event *phone.Event) {
 // saveCache is setCache that also schedules a write.
 func (s *store) saveCache(cache *topology.DirectoryCache) {
 	s.setCache(cache)
-	anchor, fallback := s.anchor, s.fallback
-	s.saver.scheduleWrite(directoryFileName, func() error { return s.writer.writeDirectory(cache.EncodeForProfile(anchor, fallback)) })
-}
-
-// confirmDirectory must follow each registration, after which the phone accepts no older directory.
-func (p *Phone) confirmDirectory() {
-	if p.store.fallback != nil && p.store.isComplete() {
-		p.store.fallback = nil
-		p.store.saveCache(p.store.cache)
-		p.host.SetDirectory(p.getPermittedDirectory())
-	}
+	anchor := s.anchor
+	s.saver.scheduleWrite(directoryFileName, func() error { return s.writer.writeDirectory(cache.EncodeForProfile(anchor)) })
 }
 
 func (p *Phone) adoptDirectory(now clock.Time, cache *topology.DirectoryCache) {
 	previous, wasComplete := p.store.directory, p.store.isComplete()
 	chosenRegion, _ := p.findRegion(p.options.Region) // It is nil if the user has chosen none.
-	if p.store.fallback == nil && cache.Directory.Version > previous.Version &&
-		(!wasComplete || phone.ReplacesKeys(p.store.cache.Directory, cache.Directory, p.core.GetHome())) {
-		p.store.fallback = &topology.Fallback{Version: previous.Version, Authorities: previous.Authorities}
-	}
 	p.store.saveCache(cache)
 	if wasComplete {
 		p.retainRegion(now, chosenRegion)

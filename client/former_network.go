@@ -38,7 +38,7 @@ func (o *profileOwner) removeFormerNetwork() error {
 	return o.profile.storage.Remove(directoryFileName)
 }
 
-// readNetworkKeys returns the bootstrap file, and the result of listNetworkKeys.
+// readNetworkKeys returns the bootstrap file, and the current and retired authority keys that it shows.
 func (p *Profile) readNetworkKeys() (*topology.Bootstrap, []ed25519.PublicKey, error) {
 	contents, err := p.readBootstrap()
 	if err != nil {
@@ -52,12 +52,7 @@ func (p *Profile) readNetworkKeys() (*topology.Bootstrap, []ed25519.PublicKey, e
 	if err != nil {
 		return nil, nil, addLocation(p.storage, bootstrapFileName, err)
 	}
-	return bootstrap, listNetworkKeys(bootstrap, signed), nil
-}
-
-// listNetworkKeys returns the current and retired authority keys in bootstrap, whose encoding is signed.
-func listNetworkKeys(bootstrap *topology.Bootstrap, signed []byte) []ed25519.PublicKey {
-	return slices.Concat(bootstrap.Authorities, topology.ListSigners(signed))
+	return bootstrap, slices.Concat(bootstrap.Authorities, topology.ListSigners(signed)), nil
 }
 
 // removeForeignLinks keeps the links whose signer is among networkKeys, or among the keys that the stored directory adds to them.
@@ -74,7 +69,7 @@ func (p *Profile) removeForeignLinks(bootstrap *topology.Bootstrap, networkKeys 
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if cache, _, err := topology.ParseProfileCache(encoded, bootstrap); err == nil {
+	if cache, err := topology.ParseProfileCache(encoded, bootstrap); err == nil {
 		networkKeys = slices.Concat(networkKeys, cache.Directory.Authorities, cache.ListSigners())
 	}
 	if !slices.ContainsFunc(links, isForeign) {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/vanterra/mist/internal/config/pki"
 	"github.com/vanterra/mist/internal/core/phone"
-	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/portallink"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
@@ -114,24 +113,6 @@ func TestLinksAndStateOutlastEveryReplacementOfTheAuthorityKey(t *testing.T) {
 	network.installBootstrap(profile)
 	require.EqualValues(t, 1, openTestStore(t, profile).state.Block.Set)
 	requireLinkCount(t, profile, 6)
-}
-
-func TestRegistrationAndUnchangedKeysEndTheAcceptanceOfOlderDirectories(t *testing.T) {
-	profile, network := copyFixture(t), newTestAuthority(t)
-	network.installBootstrap(profile)
-	network.serveDirectory(profile)
-	require.EqualValues(t, 1, openTestStore(t, profile).directory.Fallback.Version)
-	confirmDirectory := func(p *Phone) {
-		require.NoError(t, p.runStep(func(clock.Time) error { p.handleRegistered(); return nil }))
-	}
-	network.serveDirectory(profile, confirmDirectory)
-	require.Nil(t, openTestStore(t, profile).directory.Fallback)
-
-	for range 2 {
-		network.directory.Lighthouses[0].Generation++
-		network.serveDirectory(profile)
-		require.EqualValues(t, 3, openTestStore(t, profile).directory.Fallback.Version)
-	}
 }
 
 func TestPhoneThatJoinedByLinkTrustsARecoveredAuthority(t *testing.T) {

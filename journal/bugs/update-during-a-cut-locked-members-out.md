@@ -14,3 +14,9 @@
   if an update has been submitted only inside the region for over 24 hours.
 - **Tests.** `TestUpdateInTheCoreLocksNoTravelerOutOfAHomeThatIsCutOff`, `TestCurrentBootstrapFileLocksNoMemberOutOfAHomeThatIsCutOff`,
   `TestOlderDirectoryIsFetchedOnlyIfBothPortalsAnnounceAPermittedOne`, `TestRegistrationAndUnchangedKeysEndTheAcceptanceOfOlderDirectories`.
+
+## The fix was undone
+
+A new tester (a model) kept revoked routers running, and showed three ways in which the fix led a phone to a seized home, where the release refused: a member who had stored the new directory abroad, a phone that had never
+registered, and a bootstrap file issued five days after the revocation. A phone could not tell a rotation from a revocation, and a seized region has both of a phone's portals. A leak is worse than a lockout, so the fallback and the 31 days
+are gone, and both tests are expected to fail. The next attempt must version each home's part of the directory, or sign into the directory the version of its last revocation, below which no phone returns.

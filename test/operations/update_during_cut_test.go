@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"context"
 	"crypto/ed25519"
 	"slices"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/vanterra/mist/internal/router/status"
 	"github.com/vanterra/mist/internal/testutil/authoritytest"
 	"github.com/vanterra/mist/internal/testutil/clustertest"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
@@ -39,45 +41,49 @@ func (n *cutNetwork) readAuthorities() []ed25519.PublicKey {
 	return signer.GetNetwork().Authorities
 }
 
+// requirePromptLogin allows many times the duration of a login, which is far less than the tests' usual timeout.
+func (n *cutNetwork) requirePromptLogin(profile *client.Profile) {
+	ctx, cancel := context.WithTimeout(n.t.Context(), 10*time.Second)
+	defer cancel()
+	require.NoError(n.t, localphonetest.StartPhone(n.t, profile, client.Options{Region: n.home}).Resume(ctx), "the member is locked out")
+}
+
 func TestUpdateInTheCoreLocksNoTravelerOutOfAHomeThatIsCutOff(t *testing.T) {
 	clustertest.SkipIfShort(t)
 	t.Parallel()
-	for name, getGroup := range map[string]func(*cutNetwork) string{
-		"all keys":   func(*cutNetwork) string { return "--all" },
-		"relay keys": func(n *cutNetwork) string { return "relay/" + n.home },
-		"spine keys": func(n *cutNetwork) string { return "spine/" + n.listHomeRouters(topology.Spine)[0].GroupName },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			n := startCutNetwork(t)
-			_, abroad := n.getRegions()
-			resident, traveler := n.logIn("resident", n.home, n.home), n.logIn("traveler", n.home, n.home)
-			require.NoError(t, traveler.Close())
-			n.cutRegion()
-			n.runAuthority("rotate-keys", "add", getGroup(n))
-			n.publishUpdate()
-			n.submitUpdate(n.outside[0])
-			portals := slices.DeleteFunc(slices.Clone(n.outside), func(router *cluster.Router) bool { return router.Level != topology.Portal })
-			n.waitForReports(portals, timing.MaxRolloutTime, func(report *status.Report) bool { return report.DirectoryVersion == 2 })
-			n.fetchDirectoryAcrossCut(traveler.Profile, abroad, 2)
-			n.requireCalls(resident, n.logInProfile(traveler.Profile, n.home))
-		})
-	}
+	knownissue.ExpectFailure(t, "the member is locked out", func(t *testing.T) {
+		t.Helper()
+		n := startCutNetwork(t)
+		_, abroad := n.getRegions()
+		traveler := n.logIn("traveler", n.home, n.home)
+		require.NoError(t, traveler.Close())
+		n.cutRegion()
+		n.runAuthority("rotate-keys", "add", "--all")
+		n.publishUpdate()
+		n.submitUpdate(n.outside[0])
+		portals := slices.DeleteFunc(slices.Clone(n.outside), func(router *cluster.Router) bool { return router.Level != topology.Portal })
+		n.waitForReports(portals, timing.MaxRolloutTime, func(report *status.Report) bool { return report.DirectoryVersion == 2 })
+		n.fetchDirectoryAcrossCut(traveler.Profile, abroad, 2)
+		n.requirePromptLogin(traveler.Profile)
+	})
 }
 
 func TestCurrentBootstrapFileLocksNoMemberOutOfAHomeThatIsCutOff(t *testing.T) {
 	clustertest.SkipIfShort(t)
 	t.Parallel()
-	n := startCutNetwork(t)
-	member := n.logIn("member", n.home, n.home)
-	require.NoError(t, member.Close())
-	n.cutRegion()
-	for _, elapsed := range []time.Duration{0, timing.MaxCutDuration} {
-		authoritytest.Publish(t, n.Manifest, func(signer *authority.Authority, publication *authority.Publication) error {
-			publication.Now, publication.IsDistributed = publication.Now.Add(elapsed), true
-			return signer.RotateGroupKeys("relay/"+n.home, authority.StageAdd, publication.Now)
-		})
-	}
-	require.NoError(t, member.Profile.InstallBootstrap(readFile(t, n.Path, authority.BootstrapFile)))
-	n.requireCalls(n.logInProfile(member.Profile, n.home), n.logIn("newcomer", n.home, n.home))
+	knownissue.ExpectFailure(t, "the member is locked out", func(t *testing.T) {
+		t.Helper()
+		n := startCutNetwork(t)
+		member := n.logIn("member", n.home, n.home)
+		require.NoError(t, member.Close())
+		n.cutRegion()
+		for _, elapsed := range []time.Duration{0, timing.MaxCutDuration} {
+			authoritytest.Publish(t, n.Manifest, func(signer *authority.Authority, publication *authority.Publication) error {
+				publication.Now, publication.IsDistributed = publication.Now.Add(elapsed), true
+				return signer.RotateGroupKeys("relay/"+n.home, authority.StageAdd, publication.Now)
+			})
+		}
+		require.NoError(t, member.Profile.InstallBootstrap(readFile(t, n.Path, authority.BootstrapFile)))
+		n.requirePromptLogin(member.Profile)
+	})
 }

@@ -45,7 +45,7 @@ func (a *Authority) IssueBootstrap(portalNames, regionNames []string) (contents 
 		}
 	}
 	bootstrap := cache.Directory.NewBootstrap(portals)
-	bootstrap.OldestVersion, bootstrap.OldestRegionalVersion = network.OldestDirectoryVersion, network.OldestRegionalVersion
+	bootstrap.OldestVersion = network.OldestDirectoryVersion
 	contents, err = a.getSigner().SignBootstrap(bootstrap)
 	return contents, listedNames, err
 }

@@ -136,7 +136,6 @@ func (a *Authority) recoverOldestDirectory(bundles []InstalledBundle) {
 		}
 	}
 	if network := a.state.Network; len(versions) > 0 {
-		network.OldestRegionalVersion = max(network.OldestRegionalVersion, slices.Min(versions))
 		network.OldestDirectoryVersion = max(network.OldestDirectoryVersion, slices.Min(versions))
 	}
 }

@@ -22,8 +22,6 @@ type Network struct {
 	DirectoryVersion uint64
 	// OldestDirectoryVersion is topology.Bootstrap.OldestVersion.
 	OldestDirectoryVersion uint64 `json:",omitempty"`
-	// OldestRegionalVersion is that of topology.Bootstrap. A publication without a regional home leaves it zero.
-	OldestRegionalVersion uint64 `json:",omitempty"`
 	// SignedDirectory is what portals serve, and DirectoryKey and MemberPasses belong to it. A version that had cleartext portals has none of them.
 	SignedDirectory []byte                `json:",omitempty"`
 	DirectoryKey    topology.DirectoryKey `json:",omitzero"`

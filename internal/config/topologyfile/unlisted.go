@@ -195,9 +195,8 @@ func (n *Network) DerivePortalLinks(spec *Spec, previous *Network) {
 		slices.SortFunc(link.Portals, func(a, b portallink.Portal) int { return cmp.Compare(a.ID, b.ID) })
 		link.TURNURLs = n.listTURNURLs(spec, name)
 		old := cmp.Or(previous.PortalLinks[name], new(portallink.Contents))
-		link.Version, link.OldestDirectoryVersion, link.OldestRegionalVersion = old.Version, old.OldestDirectoryVersion, old.OldestRegionalVersion
-		if !reflect.DeepEqual(link, old) {
-			link.Version, link.OldestDirectoryVersion, link.OldestRegionalVersion = n.Version, n.OldestDirectoryVersion, n.OldestRegionalVersion
+		if link.Version, link.OldestDirectoryVersion = old.Version, old.OldestDirectoryVersion; !reflect.DeepEqual(link, old) {
+			link.Version, link.OldestDirectoryVersion = n.Version, n.OldestDirectoryVersion
 		}
 	}
 }

@@ -52,8 +52,6 @@ type Contents struct {
 	Version uint64 `cbor:"2,keyasint"`
 	// OldestDirectoryVersion is topology.Bootstrap.OldestVersion.
 	OldestDirectoryVersion uint64 `cbor:"3,keyasint"`
-	// OldestRegionalVersion is that of topology.Bootstrap.
-	OldestRegionalVersion uint64 `cbor:"10,keyasint,omitempty" json:",omitempty"`
 	// Region is that of the relays behind the portals.
 	Region  RegionName `cbor:"4,keyasint"`
 	Portals []Portal   `cbor:"5,keyasint"`
@@ -199,7 +197,7 @@ func (l *Link) GetRegion() topology.Region {
 
 // GetTrustAnchor returns what replaces a bootstrap file. It has no portal.
 func (l *Link) GetTrustAnchor() *topology.Bootstrap {
-	anchor := &topology.Bootstrap{Version: l.OldestDirectoryVersion, OldestRegionalVersion: l.OldestRegionalVersion}
+	anchor := &topology.Bootstrap{Version: l.OldestDirectoryVersion}
 	for index := range l.OtherAuthorities {
 		anchor.Authorities = append(anchor.Authorities, l.OtherAuthorities[index][:])
 	}

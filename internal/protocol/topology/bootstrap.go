@@ -1,9 +1,6 @@
 package topology
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
 // A bootstrap file lists two portals in each of a few regions: enough to survive outages, and small
 // enough to paste. Anybody who has the file can block them.
@@ -53,36 +50,14 @@ func (d *Directory) NewBootstrap(portals []RouterID) *Bootstrap {
 	return bootstrap
 }
 
-// GetOldestVersion returns that of the oldest directory which a member of home accepts.
-func (b *Bootstrap) GetOldestVersion(home Home) uint64 {
-	if home.IsRegional() && b.OldestRegionalVersion != 0 {
-		return b.OldestRegionalVersion
-	}
-	return cmp.Or(b.OldestVersion, b.Version)
-}
-
-// MergeBootstrap returns the directory with the portals of bootstrap and others, except for those that a later version has changed or removed.
-// A holder that can read no portal keeps those too. The result has the Authorities of bootstrap if that is newer.
-func (c *DirectoryCache) MergeBootstrap(bootstrap *Bootstrap, others ...*Bootstrap) *Directory {
+// MergeBootstrap returns the directory with the portals of bootstrap, except for those that a later version has changed or removed.
+// A holder that can read no portal keeps those too. The result has the Authorities of whichever is newer.
+func (c *DirectoryCache) MergeBootstrap(bootstrap *Bootstrap) *Directory {
 	directory := *c.Directory
 	directory.Regions = slices.Clone(directory.Regions)
 	if bootstrap.Version > directory.Version {
 		directory.Authorities = bootstrap.Authorities
 	}
-	files := slices.Concat(others, []*Bootstrap{bootstrap})
-	slices.SortStableFunc(files, func(a, b *Bootstrap) int { return cmp.Compare(a.Version, b.Version) })
-	for _, file := range files {
-		c.addPortals(&directory, file)
-	}
-	return &directory
-}
-
-// MergeRegions returns the regions of the file, with the portals of others.
-func (b *Bootstrap) MergeRegions(others ...*Bootstrap) []Region {
-	return (&DirectoryCache{Directory: &Directory{Regions: b.Regions}}).MergeBootstrap(b, others...).Regions
-}
-
-func (c *DirectoryCache) addPortals(directory *Directory, bootstrap *Bootstrap) {
 	for _, listed := range bootstrap.Regions {
 		for _, portal := range listed.Portals {
 			if bootstrap.Version <= directory.Version && c.HasCleartext() && !c.isUnchangedSince(portal.ID, bootstrap.Version) {
@@ -95,6 +70,7 @@ func (c *DirectoryCache) addPortals(directory *Directory, bootstrap *Bootstrap) 
 			directory.Regions[index].setPortal(portal)
 		}
 	}
+	return &directory
 }
 
 func (c *DirectoryCache) isUnchangedSince(portal RouterID, version uint64) bool {

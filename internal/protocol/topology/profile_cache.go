@@ -7,53 +7,40 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-// Fallback states which older directories a phone still accepts. The two sides of a cut activate an update separately, so a directory
-// from one side may have keys that the other does not know. See journal/bugs/update-during-a-cut-locked-members-out.md.
-type Fallback struct {
-	// Version and Authorities are those of the last directory whose keys the phone has used.
-	Version     uint64              `cbor:"1,keyasint"`
-	Authorities []ed25519.PublicKey `cbor:"2,keyasint"`
-}
-
 // provenance is what a phone stores about its acceptance of a directory, if the directory alone does not show that.
 type provenance struct {
 	// Anchor holds the Authorities of the phone's bootstrap file, and Authorities those of the directory. No chain of endorsements
 	// connects them after an authority has lost its newest key, and signs with an earlier one.
 	Anchor      []ed25519.PublicKey `cbor:"1,keyasint"`
 	Authorities []ed25519.PublicKey `cbor:"2,keyasint"`
-	Fallback    *Fallback           `cbor:"3,keyasint,omitempty"`
 }
 
 func (p *provenance) hasAnchor(bootstrap *Bootstrap) bool {
 	return p != nil && slices.EqualFunc(p.Anchor, bootstrap.Authorities, func(a, b ed25519.PublicKey) bool { return a.Equal(b) })
 }
 
-// EncodeForProfile is [DirectoryCache.Encode] for a phone that has accepted the directory under bootstrap. fallback may be nil.
-func (c *DirectoryCache) EncodeForProfile(bootstrap *Bootstrap, fallback *Fallback) []byte {
+// EncodeForProfile is [DirectoryCache.Encode] for a phone that has accepted the directory under bootstrap.
+func (c *DirectoryCache) EncodeForProfile(bootstrap *Bootstrap) []byte {
 	cache := *c
-	if fallback != nil || !HasCommonKey(c.ListSigners(), bootstrap.Authorities) {
-		cache.stored.Provenance = &provenance{bootstrap.Authorities, c.Directory.Authorities, fallback}
+	if !HasCommonKey(c.ListSigners(), bootstrap.Authorities) {
+		cache.stored.Provenance = &provenance{bootstrap.Authorities, c.Directory.Authorities}
 	}
 	return cache.Encode()
 }
 
 // ParseProfileCache is [ParseDirectoryCache] for the phone with bootstrap. It also trusts a directory that the phone has accepted
-// under the same authorities. The Fallback may be nil.
-func ParseProfileCache(encoded []byte, bootstrap *Bootstrap) (*DirectoryCache, *Fallback, error) {
+// under the same authorities.
+func ParseProfileCache(encoded []byte, bootstrap *Bootstrap) (*DirectoryCache, error) {
 	stored, err := decodeStoredCache(encoded)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	trusted, accepted := bootstrap.Authorities, stored.Provenance
 	if accepted.hasAnchor(bootstrap) {
 		trusted = slices.Concat(trusted, accepted.Authorities)
 	}
 	stored.Provenance = nil
-	cache, err := openDirectory(stored, nil, trusted)
-	if err != nil || accepted == nil {
-		return cache, nil, err
-	}
-	return cache, accepted.Fallback, nil
+	return openDirectory(stored, nil, trusted)
 }
 
 // IsForeignCache reports whether encoded is an intact directory of another network than that of bootstrap. networkKeys holds all known

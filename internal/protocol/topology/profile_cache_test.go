@@ -17,11 +17,11 @@ func FuzzProfileCache(f *testing.F) {
 	}
 	cache, err := signer.SignDirectory(directory, nil)
 	require.NoError(f, err)
-	f.Add(cache.EncodeForProfile(bootstrap, &Fallback{Version: 1, Authorities: bootstrap.Authorities}))
+	f.Add(cache.EncodeForProfile(&Bootstrap{}))
 	f.Add(cache.GetSigned())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		isForeign := IsForeignCache(encoded, bootstrap, bootstrap.Authorities)
-		if _, _, err := ParseProfileCache(encoded, bootstrap); err == nil {
+		if _, err := ParseProfileCache(encoded, bootstrap); err == nil {
 			require.False(t, isForeign)
 		}
 	})

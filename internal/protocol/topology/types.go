@@ -124,8 +124,6 @@ type Directory struct {
 	Key        DirectoryKey `cbor:"-"`
 	NeedsKey   bool         `cbor:"-"`
 	MemberPass MemberPass   `cbor:"-"`
-	// Fallback is set by a phone that has not yet registered with the directory's keys.
-	Fallback *Fallback `cbor:"-"`
 }
 
 // Region lists the portals of one region.
@@ -173,6 +171,4 @@ type Bootstrap struct {
 	// OldestVersion, unless it is zero, is that of the oldest directory which a phone accepts. Portals serve
 	// one from before Version until the update that came with the file is active.
 	OldestVersion uint64 `cbor:"4,keyasint,omitempty"`
-	// OldestRegionalVersion, unless it is zero, replaces OldestVersion for the members of regional homes. Their regions may be cut off.
-	OldestRegionalVersion uint64 `cbor:"5,keyasint,omitempty"`
 }
