@@ -53,6 +53,9 @@ Every developer, tester and reviewer that an entry mentions is a language model.
 
 ## Privacy
 
+- [Hidden calls](hidden-calls.md)
+- [An audit that sees wakes on real links](audit-of-wakes.md)
+- [A portal holds less after a wake](attachment-proofs.md)
 - [Searching router dumps](audit.md)
 - [Privacy review: locating a callee from one router's dump](privacy-review.md)
 - [Erasing what Go leaves behind](erasure.md)
@@ -90,6 +93,7 @@ Every developer, tester and reviewer that an entry mentions is a language model.
 
 ## Applications
 
+- [A record for each confirmation of a hotline](hotline-confirmations.md)
 - [The shape of the SDK](sdk-shape.md)
 - [Testing the SDK's combinations](sdk-property-test.md)
 - [Bindings and platforms](mobile-bindings.md)
@@ -508,4 +512,88 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [An end was lost if it went by identity while its recipient's binding was lost](bugs/receipt-by-identity-loses-end.md)
 - [An end record stayed in the inbox of a running phone](bugs/end-record-is-acknowledged-once.md)
 - [An operator's hang-up was lost once its next caller had rung](bugs/operator-ignores-earlier-caller.md)
-- [Open: three seeds of the explorer fail](bugs/seeds-that-still-fail.md)
+- [Three seeds of the explorer failed](bugs/seeds-that-still-fail.md)
+- [Abandoned handshakes showed a woken phone's address](bugs/abandoned-handshake-marks-callee.md)
+- [The bindings enrolled at listed portals, and printed a secret](bugs/bindings-enroll-at-listed-portals.md)
+- [A call back to a phone in its own ringback neither rang nor was reported](bugs/call-back-is-never-reported.md)
+- [Calls that had connected were counted as dropped](bugs/connected-calls-count-as-dropped.md)
+- [A `VerdictDefer` during a claim rang the call or ended it](bugs/deferral-during-claim.md)
+- [A displaced device got pushes after a loss of data](bugs/displaced-device-gets-pushes.md)
+- [Each election restarted a snapshot](bugs/election-restarts-snapshot.md)
+- [Frequent elections stopped all sweeps](bugs/elections-stop-sweeps.md)
+- [The end of a call was sent once, or refused as a new call](bugs/end-had-one-chance.md)
+- [A move of slots lost a confirmed hang-up, a CANCEL or a record](bugs/end-lost-in-move.md)
+- [A first login left an attachment for its whole lease](bugs/first-login-leaves-attachment.md)
+- [After a forced recovery, awake phones did not restore their push tokens](bugs/forced-recovery-loses-push-tokens.md)
+- [After a gap that followed its wake, a phone rang late](bugs/gap-after-wake-discards-proven-attachment.md)
+- [A gap of 5 to 10 s ended a waiting call as `gone`, or reported it as missed](bugs/gap-ends-waiting-call.md)
+- [A hotline's block did not hold](bugs/hotline-block-does-not-hold.md)
+- [A block ended the waits of all withheld callers](bugs/hotline-block-expels-withheld-callers.md)
+- [A callback request lost the position of its call](bugs/hotline-callback-loses-position.md)
+- [A callback request was lost with a lone instance's disk](bugs/hotline-callback-on-one-disk.md)
+- [Callers lost their turn, or were refused by an empty queue](bugs/hotline-caller-loses-turn.md)
+- [An operator behind a cut kept its hotline open](bugs/hotline-cut-off-operator.md)
+- [A distant standby never took over, and a displaced instance took the identity back](bugs/hotline-fixed-standby-timeouts.md)
+- [A standby's copy of the hotline's profile became unusable](bugs/hotline-idle-profile-outdated.md)
+- [A hotline's log named operators](bugs/hotline-log-names-operator.md)
+- [One member was called back twice at once](bugs/hotline-member-has-two-callbacks.md)
+- [A hotline missed an operator's last report](bugs/hotline-misses-operator-report.md)
+- [An operator stayed signed out after a logout, a login and a suspension](bugs/hotline-operator-signed-out-after-login.md)
+- [A restart forgot what kept callers from an operator](bugs/hotline-operator-state-in-memory.md)
+- [A rejected callback rang again](bugs/hotline-rejected-callback-rings-again.md)
+- [A repeated callback request shared the fate of the earlier one](bugs/hotline-repeated-callback-lost.md)
+- [A returning instance reverted a sign-in, and expelled waiting callers](bugs/hotline-returning-instance-reverts-state.md)
+- [A standby displaced a healthy instance](bugs/hotline-standby-displaces-healthy-instance.md)
+- [A standby erased the missed calls of its own profile](bugs/hotline-standby-erases-missed-calls.md)
+- [A wiped standby kept running](bugs/hotline-standby-survives-wipe.md)
+- [An instance's start reverted an unblock](bugs/hotline-start-redates-block.md)
+- [A hotline's status was healthy while nobody could be served](bugs/hotline-status-hides-outage.md)
+- [The repair policy told a woken phone from idle ones](bugs/idle-radio-marks-repair-policy.md)
+- [Two fixes marked a callee more than 10 s after its call](bugs/late-frames-mark-callee.md)
+- [`submit` confirmed a revocation that was not in effect](bugs/list-confirmed-by-its-version.md)
+- [A list without a header could certify private notes as names](bugs/list-without-header-certifies-notes.md)
+- ["Lock now" and "Erase everything" reached one tab](bugs/lock-and-erase-miss-other-tabs.md)
+- [After a loss of all disks, a device that had logged out reverted another device's login](bugs/logged-out-device-reverts-login.md)
+- [`mist phone` acknowledged calls that it had not shown](bugs/logout-erases-missed-calls.md)
+- [After a move of slots, a moved phone's long answers never arrived](bugs/long-answer-after-a-move.md)
+- [A loss of all disks during a wake's fence ended its call as `superseded`](bugs/loss-during-fence-ends-call.md)
+- [The rule `lost-call` excused real losses and reported false ones](bugs/lost-call-rule.md)
+- [One lost detach showed a callee for up to 17 s](bugs/lost-detach-marks-slow-callee.md)
+- [A call that had been reported as missed rang three minutes later](bugs/missed-call-rings-later.md)
+- [Lighthouses of the release crashed beside upgraded ones](bugs/mixed-lighthouses-crash.md)
+- [Long after a loss of data, routine operations stopped waiting calls from ringing](bugs/old-loss-stops-waiting-calls.md)
+- [A suspension that overlapped the wake skipped the renewal and the return to listed portals](bugs/overlapping-suspend-skips-background-work.md)
+- [A phone of a new network kept using the seized one's portals](bugs/phone-kept-its-former-network.md)
+- [A snapshot on a narrow link was starved by its own progress messages](bugs/progress-starves-snapshot.md)
+- [Each publication prolonged the use of seized keys](bugs/publication-prolonged-seized-keys.md)
+- [The push of a missed call was lost with its leader](bugs/push-lost-with-its-leader.md)
+- [A peer could confirm a guess of a withheld caller or of a hotline's operator](bugs/query-confirms-hidden-peer.md)
+- [Rapid takeovers let an earlier holder revert a login after a loss of all disks](bugs/rapid-takeovers-revert-login.md)
+- [A pushed call got no record after a partition of its leader](bugs/record-lost-after-partition.md)
+- [A recovery from before a move and its reversal erased rows that the snapshot held](bugs/recovery-erases-returned-slots.md)
+- [A recovery forgot revoked portals and the issuer's settings](bugs/recovery-forgot-revoked-portals.md)
+- [A recovery of the authority locked out members who had joined by link](bugs/recovery-locked-out-members-with-links.md)
+- [A caller who had redialed caused no push](bugs/redial-gets-no-push.md)
+- [A redial of a hidden call showed the caller's name](bugs/redial-shows-hidden-caller.md)
+- [A device that returned from a long outage missed its takeover](bugs/redirect-after-outage-hides-takeover.md)
+- [An attempt went unreported while the target of its callee's move had no leader](bugs/released-slot-loses-attempts.md)
+- [A renewal showed a woken phone's address while the issuer was down](bugs/renewal-marks-woken-callee.md)
+- [A renewal never completed on a very thin link](bugs/renewal-times-out-in-thin-queue.md)
+- [A repeated `encrypt` destroyed the records, and a failed one locked the profile](bugs/repeated-encrypt-destroys-records.md)
+- [A restart of the whole group lost a tombstone that had not left yet](bugs/restart-loses-unsent-tombstone.md)
+- [After a loss of all disks, a `Resume` displaced the device that was logged in](bugs/resume-displaces-after-loss.md)
+- [Retiring a signer erased the missed calls of a phone's own contacts](bugs/retired-signer-erases-missed-calls.md)
+- [Slots that waited for their return kept other slots unserved](bugs/returning-slots-block-export.md)
+- [A rolling restart by the runbook made phones register](bugs/rolling-restart-causes-registrations.md)
+- [A second bootstrap file erased the portals of the first](bugs/second-bootstrap-file-erased-the-first.md)
+- [A restart of the spines after a loss of all disks left bindings without push tokens](bugs/spine-restart-loses-push-tokens.md)
+- [A stray tap erased data or dialed someone](bugs/stray-tap-destroys-data.md)
+- [`SetPushSubscription` hid an ended subscription](bugs/subscribe-hides-gone-subscription.md)
+- [A burst of takeovers was acknowledged before its tombstones had left](bugs/takeover-burst-outruns-tombstones.md)
+- [One identity's takeovers stalled its group](bugs/takeovers-stall-group.md)
+- [Tombstones did not follow a move of slots](bugs/tombstones-stay-behind-in-move.md)
+- [A member's bytes made a torn write count as damage](bugs/torn-write-counts-as-damage.md)
+- [A page that had not been touched rang silently](bugs/untouched-page-rings-silently.md)
+- [An update or a bootstrap file locked members out of their home during a cut](bugs/update-during-a-cut-locked-members-out.md)
+- [A wake that drew a dead portal showed its region to a lighthouse](bugs/wake-at-lost-portal-shows-region.md)
+- [A wake during a rolling restart registered twice, or left an unregistered attachment](bugs/wake-in-rolling-restart-registers-twice.md)

@@ -42,3 +42,23 @@ shorter than the caller's 10 s, which only the run without the flag detects.
 One CI run failed in `go test -short ./...`, and its summary repeated only the log's last 20 lines, which were packages that had passed. The failure did not return in
 six whole runs, in about 100 runs of each small package and 10 to 55 of each large one, with the processes stopped at random for 70% of the time, or beside 12,000 sockets that changed their ports.
 **The cause is unknown.** That stage ran beside the load stage, which the README's command never does, so it now runs alone. The summary omits the packages that have passed, and so names a failed test.
+
+## Tests that passed by their seed
+
+A reviewer (a model) found six. Each ran with 40 or more other seeds, by the new flag `-seed-offset`.
+
+| Test | Failed | Cause | Replacement |
+| --- | --- | --- | --- |
+| `TestFullLossyUplinkKeepsItsLimit` | 9 of 14 | Its bounds lay one standard deviation below the mean. | The same bounds for the mean of 24 seeds, and a floor for each. |
+| `TestBytesOnTheAir` | 1 of 40 | A keepalive fell into the window. | The same limits for the median of 7 networks. |
+| `TestPhoneReportsAnUnreachableRegionAndRecovers` | 5 of 40 | Jitter, and a lease that outlasted the outage. | The same limit for the mean of 8 seeds, and a longer outage. |
+| `TestPhonesKeepTheirPortalsWhileNoRegionReachesASpine` | 11 of 40 | The repair reaches the portals one by one, and a phone that asks meanwhile moves. | Six seeds. Only those phones are excused. |
+| `TestEndOfAPhoneThatLeftWithoutANetworkArrivesAtItsNextLogin` | 30 of 40 | The kill came exactly at the period, by a clock that may be slow. | It allows for the drift. |
+| `TestMemberThatHasMissedARingDoesNotReportItsAttempt` | 11 of 40 | The erasure depends on the sweeps' phase. | It waits for the erasure. |
+
+A new tester (a model) compared them by mutations. My first median was over seven calls of one network, which hid extra traffic in a first call, and one seed of the fourth test missed two mutations. Both are corrected above.
+About one phone in twenty moves in the fourth case, which adds to the storm after a cut.
+
+The whole suite with nine other seeds failed about one further test each time: `TestAbandonedLongInviteIsMissedAndPermitsASuspension`, `TestEndArrivesSoonAfterAnOutageOfAnyDuration`,
+`TestGlobalLighthouseSeesAnOrdinaryCall` and `TestLedgerOfACallBetweenSleepingPhones`, all of which remain. `TestDisplacedDeviceGoesOfflineSoonAfterAnOutage` showed [a real bug](bugs/redirect-after-outage-hides-takeover.md).
+The explorer's seed 9100471 failed at f1370ebc with `displaced-ring`. Its trace suggests that the oracle takes an uncommitted takeover for the holder, which is not confirmed.

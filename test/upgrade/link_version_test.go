@@ -16,7 +16,9 @@ func TestRoutersOfLinkVersion4AreRefusedAndTheirPhonesStillCall(t *testing.T) {
 	oldBinary, sourceDirectory := buildRelease(t, format5Release)
 	d, newBinary := newDeployment(t, oldBinary), clustertest.BuildBinary(t)
 	m, _, subscription := d.createServices()
-	index := slices.IndexFunc(d.servers, func(arguments []string) bool { return arguments[0] == "router" && getRouterName(arguments) == "lighthouse-0" })
+	index := slices.IndexFunc(d.servers, func(arguments []string) bool {
+		return arguments[0] == "router" && getRouterName(arguments) == "lighthouse-0"
+	})
 	require.Zero(t, d.processes[index].Stop())
 	d.processes[index] = localphonetest.StartProcess(t, newBinary, d.servers[index]...)
 	d.processes[index].WaitForLine("older link protocol")
