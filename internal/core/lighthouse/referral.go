@@ -126,10 +126,11 @@ func (l *Lighthouse) sendReferral(group topology.GroupID, message *referral, cla
 	l.Network.Forward(route, class, deadline, message.append(l.buffers.output[:0]))
 }
 
-// findLeader returns the other member that leads, if it answers.
+// findLeader returns the other member that leads, if it answers or this member still follows it. The election allows for a leader's
+// recent stalls, and the link does not. If that leader has failed, the link redirects the frames to the third member.
 func (l *Lighthouse) findLeader() (topology.RouterID, bool) {
 	for _, member := range l.otherMembers {
-		if peer := l.Network.GetPeer(member); peer.Leader && peer.Healthy {
+		if peer := l.Network.GetPeer(member); peer.Leader && (peer.Healthy || !peer.IsQuarantined && l.replica.IsFollowing(member)) {
 			return member, true
 		}
 	}

@@ -24,6 +24,9 @@ func (l *loadMeter) ObserveInput(wait time.Duration, byteCount int) {
 // GetQueueDelay implements node.Network.
 func (l *loadMeter) GetQueueDelay() time.Duration { return l.delay.estimate }
 
+// GetStallDelay implements node.Network.
+func (l *loadMeter) GetStallDelay() time.Duration { return l.stalls.getDelay() }
+
 // IsStalling implements node.Network.
 func (l *loadMeter) IsStalling() bool { return l.stalls.getDelay() > timing.LinkSlownessTolerance }
 

@@ -145,6 +145,8 @@ type Network interface {
 	GetConfirmationTime() clock.Time
 	// IsStalling returns what neighbors see as this router's Peer.Stalling.
 	IsStalling() bool
+	// GetStallDelay returns the mean wait of input that has arrived at a random time within the last seconds. IsStalling compares it with a threshold.
+	GetStallDelay() time.Duration
 }
 
 // MaxPayload bounds the payload of a wire.ClassControl frame, and MaxSignalingPayload that of any other.

@@ -65,15 +65,13 @@ func countLateCallsDuringStalls(t *testing.T, seed uint64, callCount int) int {
 	return countLateCalls(network, pairs, callCount, callInterval)
 }
 
-// With about half of the seeds, an election happens to depose the leader.
+// Without a handover, with about half of the seeds an election happens to depose the leader.
 func TestCallsRingInTimeWhileALeaderStalls(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "calls are late beside two idle followers", func(t *testing.T) {
-		const callCount = 200
-		for seed := range uint64(10) {
-			require.Less(t, countLateCallsDuringStalls(t, seed, callCount), callCount/20, "calls are late beside two idle followers")
-		}
-	})
+	const callCount = 200
+	for seed := range uint64(10) {
+		require.Less(t, countLateCallsDuringStalls(t, seed, callCount), callCount/20, "calls are late beside two idle followers")
+	}
 }
 
 func TestCallsCrossTheBorderSoonAfterALongCutWithWaitingLogins(t *testing.T) {

@@ -147,6 +147,9 @@ func NewKeyring(t testing.TB) (*handle.Keyring, [32]byte) {
 	return keyring, crypt.NewPrivateKey(secret.ExchangeSeed).Public
 }
 
+// GetStallDelay implements node.Network.
+func (*Network) GetStallDelay() time.Duration { return 0 }
+
 // IsStalling implements node.Network.
 func (n *Network) IsStalling() bool { return n.Stalling }
 

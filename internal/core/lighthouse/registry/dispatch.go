@@ -42,6 +42,9 @@ func (r *Replica) handleMessages(now clock.Time, peer *peer, payload []byte) err
 	if err == nil && r.group.isInSession(peer, &header) {
 		peer.status = &header.Status
 		r.handleFrameOptions(now, peer, &header, payload)
+		if r.leadership != nil {
+			r.leadership.handover.compareDelay(now, peer)
+		}
 	}
 	for err == nil && len(messages) > 0 && r.failure == nil {
 		var kind messageKind

@@ -33,10 +33,11 @@ type group struct {
 	peers []*peer
 	// receiveTime is when the latest frame of any peer arrived.
 	receiveTime clock.Time
-	// versionFloor and hasJoined are sent in the memberStatus.
-	versionFloor uint64
-	hasJoined    bool
-	floorClock   floorClock
+	// versionFloor, hasJoined and expectedDelay are sent in the memberStatus.
+	versionFloor  uint64
+	hasJoined     bool
+	expectedDelay delayMilliseconds
+	floorClock    floorClock
 
 	spines     []topology.Router
 	spineLinks spineLinks

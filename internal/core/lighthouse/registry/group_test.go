@@ -86,7 +86,9 @@ type testMember struct {
 	// silentSince is indexed by peer, and is never if the peer is answering.
 	silentSince [memberCount]time.Duration
 	queueDelay  time.Duration
-	isStalling  bool
+	stallDelay  time.Duration
+	// leaderStallDelay is added to stallDelay while the member leads.
+	leaderStallDelay time.Duration
 	// isQuarantined makes the links to this member unhealthy, although they carry its frames.
 	isQuarantined bool
 	advanceErr    error
@@ -341,12 +343,17 @@ func (m *testMember) GetPeer(id topology.RouterID) node.Peer {
 	}
 	isHealthy := m.group.now-m.silentSince[other.index] < timing.LinkSuspectTimeout
 	return node.Peer{
-		Connected: true, Healthy: isHealthy && !other.isQuarantined, Stalling: other.isStalling, QueueDelay: other.queueDelay,
+		Connected: true, Healthy: isHealthy && !other.isQuarantined, Stalling: other.GetStallDelay() > timing.LinkSlownessTolerance, QueueDelay: other.queueDelay,
 		Status: node.Status{Ready: other.IsComplete() && !other.election.isDraining}, PathCost: 2 * (m.distance + other.distance),
 	}
 }
 
-func (m *testMember) IsStalling() bool { return m.isStalling }
+func (m *testMember) GetStallDelay() time.Duration {
+	if m.election.isLeader() {
+		return m.stallDelay + m.leaderStallDelay
+	}
+	return m.stallDelay
+}
 
 func (m *testMember) GetConfirmationTime() clock.Time { return clock.Never }
 

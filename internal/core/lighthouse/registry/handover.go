@@ -19,31 +19,38 @@ type handover struct {
 	// deadline is when the handover in progress is canceled, or else when the next may start.
 	deadline clock.Time
 	// preferenceTimes holds, by memberIndex, when a member will have reached more spine groups than the
-	// leader for timing.SpineLossTimeout, or has been found to have more CPU time, or clock.Never.
-	preferenceTimes [memberCount]clock.Time
-	starvations     [memberCount]starvation
+	// leader for timing.SpineLossTimeout, or clock.Never.
+	preferenceTimes  [memberCount]clock.Time
+	spineGroupCounts [memberCount]uint16
+	delayComparisons [memberCount]delayComparison
 }
 
 func newHandover(consensus *consensus, scheduler *scheduler, demotion *demotion) *handover {
 	h := &handover{group: consensus.group, scheduler: scheduler, consensus: consensus, demotion: demotion, deadline: distantPast}
 	for memberIndex := range h.preferenceTimes {
-		h.preferenceTimes[memberIndex], h.starvations[memberIndex].startTime = clock.Never, clock.Never
+		h.preferenceTimes[memberIndex], h.delayComparisons[memberIndex].startTime = clock.Never, clock.Never
 	}
 	return h
 }
 
-// compareFollower notes how many spine groups a follower reaches, and whether it has the CPU time that the leader lacks.
-// The phones of a group that the leader does not reach cannot register. requestCount measures the leader's work so far.
-func (h *handover) compareFollower(now clock.Time, follower *peer, groupCount uint16, requestCount uint64) {
+// compareSpineGroups notes how many spine groups a follower reaches. The phones of a group that the leader does not reach cannot register.
+func (h *handover) compareSpineGroups(now clock.Time, follower *peer, groupCount uint16) {
+	h.spineGroupCounts[follower.memberIndex] = groupCount
 	preferenceTime := &h.preferenceTimes[follower.memberIndex]
 	*preferenceTime = min(*preferenceTime, now.Add(timing.SpineLossTimeout))
 	if groupCount <= h.group.spineLinks.groupCount {
 		*preferenceTime = clock.Never
 	}
-	hasMoreCPUTime := h.starvations[follower.memberIndex].update(now, h.group.environment.Network, follower, requestCount)
-	if hasMoreCPUTime && groupCount >= h.group.spineLinks.groupCount {
-		*preferenceTime = now
-	}
+}
+
+// compareDelay must follow each update of follower.status.
+func (h *handover) compareDelay(now clock.Time, follower *peer) {
+	h.delayComparisons[follower.memberIndex].update(now, h.group.environment.Network.GetStallDelay(), follower.status.ExpectedDelay.getDuration())
+}
+
+// isFaster reports whether follower would serve the same spine groups with a much lower delay.
+func (h *handover) isFaster(follower *peer) bool {
+	return h.delayComparisons[follower.memberIndex].isConfirmed && follower.link.isHealthy && h.spineGroupCounts[follower.memberIndex] >= h.group.spineLinks.groupCount
 }
 
 // advance transfers leadership if there is a successor. From yieldTime on, any ready member is one. It reports
@@ -55,7 +62,8 @@ func (h *handover) advance(now, yieldTime clock.Time) (isHandingOver bool) {
 		isHandingOver, h.deadline = false, now.Add(timing.HandoverRetryInterval)
 	}
 	if successor := h.findSuccessor(now, yieldTime); successor != nil && now >= h.deadline {
-		h.group.environment.Logger.Info("handing over leadership", logging.KeyNeighbor, successor.router.Name, "spine_groups", int(h.group.spineLinks.groupCount))
+		h.group.environment.Logger.Info("handing over leadership", logging.KeyNeighbor, successor.router.Name, "spine_groups", int(h.group.spineLinks.groupCount),
+			"delay", h.group.environment.Network.GetStallDelay())
 		h.consensus.raft.TransferLeader(successor.getRaftID())
 		isHandingOver, h.deadline = true, now.Add(timing.MinElectionTimeout)
 	}
@@ -70,7 +78,8 @@ func (h *handover) findSuccessor(now, yieldTime clock.Time) (successor *peer) {
 	// Such a leader cannot decide the memberships that expire between its clock and those of its neighbors.
 	isContradicted := h.group.isClockContradicted()
 	h.consensus.visitFollowers(func(peer *peer, progress tracker.Progress) {
-		isBetter := now >= min(yieldTime, h.preferenceTimes[peer.memberIndex]) || isContradicted && peer.status != nil && !peer.status.IsClockContradicted
+		isBetter := now >= min(yieldTime, h.preferenceTimes[peer.memberIndex]) || h.isFaster(peer) ||
+			isContradicted && peer.status != nil && !peer.status.IsClockContradicted
 		if isBetter && h.demotion.canJoinQuorum(peer) && peer.link.isReady && progress.Match > longestMatch {
 			successor, longestMatch = peer, progress.Match
 		}

@@ -88,7 +88,7 @@ func (l *leadership) handleMessage(now clock.Time, peer *peer, kind messageKind,
 func (l *leadership) handleLeaseRequest(now clock.Time, peer *peer, body []byte) error {
 	request, err := parseExact[leaseRequest](body)
 	if err == nil {
-		l.handover.compareFollower(now, peer, request.SpineGroupCount, l.registrar.requestCount+l.recorder.changeCount/changesPerRequest)
+		l.handover.compareSpineGroups(now, peer, request.SpineGroupCount)
 		l.grantor.addLeaseRequest(peer, &request)
 	}
 	return err

@@ -35,8 +35,6 @@ type recorder struct {
 	// its claim would show the callee's round trip.
 	queue      []*inbox.LoggedChange
 	queuedSize int
-	// changeCount is the number of changes that have entered the queue.
-	changeCount uint64
 	// committed holds the changes that await handleChange.
 	committed []changeKey
 }
@@ -77,7 +75,6 @@ func (r *recorder) enqueue(id *identity.ID, change *inbox.Change) bool {
 		queued.Record.Body = nil // The call ID outlasts this change, even if the record is evicted.
 	}
 	r.queue = append(r.queue, queued)
-	r.changeCount++
 	r.queuedSize += inbox.LoggedChangeOverhead + len(queued.Record.Body)
 	return true
 }

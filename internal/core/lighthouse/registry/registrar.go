@@ -41,8 +41,6 @@ type registrar struct {
 	result Result
 
 	queue []Request
-	// requestCount is the number of requests that have entered the queue.
-	requestCount uint64
 	// blockedCount is the number of queued requests that wait for an earlier one of their identity, or for tombstones.
 	blockedCount int
 	// restorationCount is the number of requests for which the latest evaluateQueue lacked tombstones.
@@ -108,7 +106,7 @@ func (r *registrar) enqueue(request *Request) bool {
 	if !found && r.table.getRowCount()+r.pending.Len()+len(r.queue) >= maxBindingCount {
 		return false
 	}
-	r.queue, r.requestCount = append(r.queue, *request), r.requestCount+1
+	r.queue = append(r.queue, *request)
 	return true
 }
 

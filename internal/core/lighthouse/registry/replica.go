@@ -31,6 +31,7 @@ type Replica struct {
 	rejoin          *rejoin
 	election        *election
 	lease           *lease
+	delayForecast   delayForecast
 	snapshot        snapshotReceiver
 	// leadership is nil unless Raft is in the leader state.
 	leadership *leadership
@@ -186,6 +187,11 @@ func (r *Replica) GetMoveProgress() MoveProgress { return r.ownership.progress }
 // IsLeader reports whether the replica accepts registrations.
 func (r *Replica) IsLeader() bool { return r.leadership != nil && r.leadership.isServing }
 
+// IsFollowing reports whether member is the leader that the replica follows, and does not suspect.
+func (r *Replica) IsFollowing(member topology.RouterID) bool {
+	return r.election.leader != nil && r.election.leader.router.ID == member
+}
+
 // HasRoom reports whether the replica is the serving leader, and its backlog has room for a request. Half of the
 // backlog is reserved for urgent requests, so a storm of others delays them by one commit at most.
 func (r *Replica) HasRoom(isUrgent bool) bool {
@@ -255,6 +261,7 @@ func (r *Replica) runSteps(now clock.Time) {
 	if r.consensus.isStarted() {
 		r.election.advance(now)
 		r.lease.advance(now)
+		r.group.expectedDelay = r.delayForecast.update(now, r.election)
 		r.scheduler.requestAdvance(now, r.losses.settle(now))
 		if r.rejoin.isComplete && r.store.history != 0 { // The spines would take the history's naming for a loss.
 			r.scheduler.requestAdvance(now, r.group.epochs.Advance(now, r.group.spines, uint64(r.store.history), r.group.readFloorTime))

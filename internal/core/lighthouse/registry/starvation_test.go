@@ -6,59 +6,89 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-func starveMembers(members ...*testMember) {
-	for _, m := range members {
-		m.isStalling, m.queueDelay = true, 150*time.Millisecond
+const starvedDelay = 70 * time.Millisecond
+
+// runRegistrations submits requests at interval to whichever member leads.
+func (g *testGroup) runRegistrations(duration, interval time.Duration) {
+	for end := g.now + duration; g.now < end; g.run(interval) {
+		if leader := g.findLeader(); leader != nil {
+			leader.submit(g.buildRequest(2+int(g.now/interval), 0, 1))
+		}
 	}
 }
 
 func TestStarvedLeaderHandsOverToTheMemberWithCPUTime(t *testing.T) {
 	g, leader, starved, idle := startRegisteredGroup(t)
-	starveMembers(leader, starved)
-	require.Less(t, g.waitUntil(idle.IsLeader), timing.LeaderStarvationTimeout+2*timing.LeaseRenewalInterval)
-	g.run(time.Minute)
-	require.Equal(t, leader.election.term, idle.election.term)
+	leader.stallDelay, starved.stallDelay = starvedDelay, starvedDelay
+	require.Less(t, g.waitUntil(idle.IsLeader), timing.LeaderStallConfirmationTime+2*timing.LeaseRenewalInterval)
+	term := idle.election.term
+	g.run(2 * timing.SlowTermMemory)
+	require.Equal(t, term, idle.election.term)
 	require.True(t, idle.IsLeader())
 }
 
+func TestStarvedLeaderHandsOverAtTheDesignLoad(t *testing.T) {
+	g, leader, first, second := startRegisteredGroup(t)
+	leader.stallDelay = starvedDelay
+	g.runRegistrations(2*timing.LeaderStallConfirmationTime, time.Second/480)
+	require.True(t, first.IsLeader() || second.IsLeader(), "the starved leader keeps its role")
+}
+
 func TestLeaderStaysIfNoSuccessorWouldBeFaster(t *testing.T) {
-	for name, runLoad := range map[string]func(g *testGroup, leader *testMember){
-		"all members are starved": func(g *testGroup, _ *testMember) {
-			starveMembers(g.members...)
-			g.run(time.Minute)
+	for name, applyFault := range map[string]func(g *testGroup, leader, first, second *testMember){
+		"all members are starved": func(_ *testGroup, leader, first, second *testMember) {
+			leader.stallDelay, first.stallDelay, second.stallDelay = starvedDelay, starvedDelay/2, starvedDelay/2
 		},
-		"the starvation is brief": func(g *testGroup, leader *testMember) {
-			for range 10 {
-				starveMembers(leader)
-				g.run(timing.LeaderStarvationTimeout / 2)
-				leader.isStalling, leader.queueDelay = false, 0
-				g.run(2 * timing.LeaseRenewalInterval)
-			}
+		"the delay is tolerable": func(_ *testGroup, leader, _, _ *testMember) { leader.stallDelay = timing.LeaderStallTolerance },
+		"the followers report a common stall late": func(g *testGroup, leader, first, second *testMember) {
+			leader.stallDelay = starvedDelay
+			g.runRegistrations(timing.LeaderStallConfirmationTime/2, 10*time.Millisecond)
+			first.stallDelay, second.stallDelay = starvedDelay, starvedDelay
 		},
-		"its registrations cause the delay": func(g *testGroup, leader *testMember) {
-			starveMembers(leader)
-			for number := range 10_000 {
-				leader.submit(g.buildRequest(2+number, 0, 1))
-				g.run(time.Millisecond)
-			}
-		},
-		"its calls cause the delay": func(g *testGroup, leader *testMember) {
-			starveMembers(leader)
-			for number := range 10_000 {
-				leader.propose(1, buildChange(inbox.Acknowledge, number%100, 0))
-				g.run(time.Millisecond)
-			}
+		"the only idle follower has a stalled disk": func(g *testGroup, leader, first, second *testMember) {
+			first.isDiskStalled = true
+			g.runRegistrations(2*timing.DiskStallTimeout, 100*time.Millisecond)
+			leader.stallDelay, second.stallDelay = starvedDelay, starvedDelay
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			g, leader, _, _ := startRegisteredGroup(t)
-			term := leader.election.term
-			runLoad(g, leader)
-			require.Equal(t, term, leader.election.term)
+			g, leader, first, second := startRegisteredGroup(t)
+			applyFault(g, leader, first, second)
+			g.runRegistrations(10*time.Second, 100*time.Millisecond)
+			require.NotContains(t, leader.log.String(), "handing over")
+			require.True(t, leader.IsLeader())
+		})
+	}
+}
+
+// Equal CPU quotas have the same effect as a load that no member can carry.
+func TestLoadThatSlowsEveryLeaderGivesEachMemberOneTrial(t *testing.T) {
+	g, leader, _, _ := startRegisteredGroup(t)
+	term := leader.election.term
+	for index, m := range g.members {
+		m.leaderStallDelay = starvedDelay * time.Duration(1+index)
+	}
+	g.runRegistrations(timing.SlowTermMemory-time.Second, 100*time.Millisecond)
+	require.Equal(t, term+memberCount-1, leader.election.term)
+}
+
+func TestFormerLeaderIsASuccessorAgain(t *testing.T) {
+	for name, test := range map[string]struct{ successorDelay, duration time.Duration }{
+		"after a fast successor":    {0, timing.FastLeaderProofTime + timing.LeaseRenewalInterval},
+		"after the memory's expiry": {starvedDelay, timing.SlowTermMemory},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g, leader, successor, starved := startRegisteredGroup(t)
+			leader.stallDelay, starved.stallDelay = starvedDelay, starvedDelay
+			g.waitUntil(successor.IsLeader)
+			leader.stallDelay, successor.stallDelay = 0, test.successorDelay
+			g.run(test.duration - time.Millisecond)
+			require.True(t, successor.IsLeader())
+			successor.stallDelay = starvedDelay
+			require.Less(t, g.waitUntil(leader.IsLeader), timing.LeaderStallConfirmationTime+2*timing.LeaseRenewalInterval)
 		})
 	}
 }

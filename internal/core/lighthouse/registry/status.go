@@ -15,6 +15,8 @@ type memberStatus struct {
 	IsClockContradicted bool
 	// IsReceiverSpare is a leader's peer.isSpare.
 	IsReceiverSpare bool
+	// ExpectedDelay is the mean wait of the sender's input if it leads. See starvation.go.
+	ExpectedDelay delayMilliseconds
 }
 
 func (g *group) buildStatus() memberStatus {
@@ -27,6 +29,7 @@ func (g *group) buildStatus() memberStatus {
 		HasJoined:           g.hasJoined,
 		IsForced:            g.store.state.IsForced,
 		IsClockContradicted: g.isClockContradicted(),
+		ExpectedDelay:       g.expectedDelay,
 	}
 }
 
