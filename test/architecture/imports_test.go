@@ -67,7 +67,7 @@ func listViolations(t *testing.T, flags ...string) (violations []string) {
 	for line := range strings.Lines(strings.ReplaceAll(string(output), modulePrefix, "")) {
 		fields := strings.Fields(line)
 		name, dependencies := fields[0], fields[1:]
-		if !slices.Concat(product, tooling, trees{"cmd", "test"}).contains(name) {
+		if !slices.Concat(product, tooling, trees{"bench", "cmd", "test"}).contains(name) {
 			violations = append(violations, name+" is in no layer")
 		}
 		for _, r := range rules {
