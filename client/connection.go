@@ -184,6 +184,7 @@ func (p *Phone) describeRoute() {
 }
 
 func (p *Phone) handleRegistered() {
+	p.confirmDirectory()
 	if p.getState() == lifecycle.StateOnline {
 		p.failedRouteCount, p.searchDelay, p.answeringPortal, p.bootstrapFile.isPreferred = 0, 0, 0, false
 		p.describeRoute() // A new directory may have renamed the region.

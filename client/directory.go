@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"reflect"
+	"slices"
 	"sync"
 
 	"github.com/vanterra/mist/client/internal/transport"
@@ -19,12 +20,17 @@ import (
 // knownDirectory is what a profile knows about its network. See journal/directory-for-members.md.
 type knownDirectory struct {
 	bootstrap *topology.Bootstrap
+	// earlierFiles holds the bootstrap files that bootstrap has replaced.
+	earlierFiles []*topology.Bootstrap
 	// anchor is the bootstrap file from which the phone's trust derives. setBootstrap does not change it.
 	anchor *topology.Bootstrap
 	// cache is nil unless the profile has a directory of the bootstrap file's network.
 	cache *topology.DirectoryCache
 	// directory has the portals of both. Until the phone has an acceptable version, it has no group keys, and states the oldest such version.
 	directory *topology.Directory
+	fallback  topology.Fallback
+	// home is that of the membership when the profile was read.
+	home topology.Home
 }
 
 // readKnownDirectory ignores a missing or corrupt cache, which the phone downloads again.
@@ -37,18 +43,46 @@ func (p *Profile) readKnownDirectory() (known knownDirectory, err error) {
 	if err != nil {
 		return known, addLocation(p.storage, bootstrapFileName, err)
 	}
-	anchor := &topology.Directory{Version: cmp.Or(bootstrap.OldestVersion, bootstrap.Version), Authorities: bootstrap.Authorities, Regions: bootstrap.Regions}
-	known = knownDirectory{bootstrap: bootstrap, anchor: bootstrap, directory: anchor}
+	known = knownDirectory{bootstrap: bootstrap, earlierFiles: parseEarlierBootstraps(contents), anchor: bootstrap, home: p.GetAddress().value.Home}
 	if encoded, err := p.storage.Read(directoryFileName); err == nil {
-		if cache, err := topology.ParseProfileCache(encoded, bootstrap); err == nil {
+		if cache, fallback, err := topology.ParseProfileCache(encoded, bootstrap); err == nil {
+			known.fallback = fallback
 			known.setCache(cache)
 		}
 	}
-	if known.directory.Version < anchor.Version {
+	if known.cache == nil {
+		known.directory = &topology.Directory{Authorities: bootstrap.Authorities, Regions: known.listBootstrapRegions()}
+	}
+	if oldestVersion := known.getOldestVersion(); known.directory.Version < oldestVersion {
 		known.removeKeys()
-		known.directory.Version, known.directory.Authorities = anchor.Version, anchor.Authorities
+		known.directory.Version, known.directory.Authorities = oldestVersion, bootstrap.Authorities
 	}
 	return known, nil
+}
+
+// listRevocations returns those of every directory and bootstrap file that the profile has had.
+func (k *knownDirectory) listRevocations() topology.Revocations {
+	revocations := k.fallback.Revocations.Merge(k.bootstrap.Revocations)
+	for _, file := range k.earlierFiles {
+		revocations = revocations.Merge(file.Revocations)
+	}
+	if k.cache != nil {
+		revocations = revocations.Merge(k.cache.Directory.ListRevocations())
+	}
+	return revocations
+}
+
+// getOldestVersion returns that of the oldest directory which neither the bootstrap file nor a revocation has ended.
+func (k *knownDirectory) getOldestVersion() uint64 {
+	return max(k.bootstrap.GetOldestVersion(k.home), k.listRevocations().GetOldestVersion(k.home))
+}
+
+// getFallbackVersion returns the value of topology.Directory.FallbackVersion. A document of an earlier release may follow any revocation.
+func (k *knownDirectory) getFallbackVersion() uint64 {
+	if k.fallback.Version == 0 || k.cache.Directory.Revocations.OldestVersion == 0 {
+		return 0
+	}
+	return max(k.fallback.Version, k.getOldestVersion())
 }
 
 func (p *Profile) readBootstrap() ([]byte, error) {
@@ -64,7 +98,26 @@ func (p *Profile) readDirectory() (*topology.Directory, error) {
 func (k *knownDirectory) isComplete() bool { return len(k.directory.Slots) > 0 }
 
 func (k *knownDirectory) setCache(cache *topology.DirectoryCache) {
-	k.cache, k.directory = cache, cache.MergeBootstrap(k.bootstrap)
+	k.cache = cache
+	k.directory = cache.MergeBootstrap(k.bootstrap, k.listUsableEarlierFiles()...)
+	k.applyRevocations()
+}
+
+// applyRevocations changes k.directory, which must not be shared yet.
+func (k *knownDirectory) applyRevocations() {
+	k.directory.ApplyRevocations(k.listRevocations())
+	if k.isComplete() {
+		k.directory.FallbackVersion = k.getFallbackVersion()
+	}
+}
+
+// listUsableEarlierFiles omits the files that may list a revoked portal which listRevocations lacks.
+func (k *knownDirectory) listUsableEarlierFiles() []*topology.Bootstrap {
+	oldestVersion := k.listRevocations().OldestVersion
+	for _, file := range slices.Concat(k.earlierFiles, []*topology.Bootstrap{k.bootstrap}) {
+		oldestVersion = max(oldestVersion, cmp.Or(file.Revocations.OldestVersion, file.Version))
+	}
+	return slices.DeleteFunc(slices.Clone(k.earlierFiles), func(file *topology.Bootstrap) bool { return file.Version < oldestVersion })
 }
 
 // removeKeys makes a phone download the directory before it registers. It still avoids the revoked portals of its links.
@@ -74,20 +127,31 @@ func (k *knownDirectory) removeKeys() {
 	}
 }
 
-// setBootstrap adopts the portals of bootstrap, and not its authorities.
-func (k *knownDirectory) setBootstrap(bootstrap *topology.Bootstrap) {
-	k.bootstrap = bootstrap
-	directory := *k.directory
-	directory.Regions = bootstrap.Regions
-	if k.cache != nil {
-		directory.Regions = k.cache.MergeBootstrap(bootstrap).Regions
-	}
-	k.directory = &directory
+func (k *knownDirectory) listBootstrapRegions() []topology.Region {
+	return k.listRevocations().FilterPortals(k.bootstrap.MergeRegions(k.listUsableEarlierFiles()...))
 }
 
-// isBootstrapAhead reports whether the bootstrap file may lead to portals of region that the phone does not know.
+// setBootstrap adopts the portals and revocations of bootstrap and earlierFiles, and not their authorities.
+func (k *knownDirectory) setBootstrap(bootstrap *topology.Bootstrap, earlierFiles []*topology.Bootstrap) {
+	k.bootstrap, k.earlierFiles = bootstrap, earlierFiles
+	directory := *k.directory
+	directory.Regions = k.listBootstrapRegions()
+	if k.cache != nil {
+		directory.Regions = k.cache.MergeBootstrap(bootstrap, k.listUsableEarlierFiles()...).Regions
+	}
+	k.directory = &directory
+	k.applyRevocations()
+	if !k.isComplete() {
+		directory.Version = max(directory.Version, k.listRevocations().GetOldestVersion(k.home))
+	}
+}
+
+// isBootstrapAhead reports whether a bootstrap file may lead to portals of region that the phone does not know.
 func (k *knownDirectory) isBootstrapAhead(region *topology.Region) bool {
-	return k.bootstrap.Version > k.directory.Version || k.bootstrap.Version == k.directory.Version && region.EncryptedCount > 0
+	isAhead := func(file *topology.Bootstrap) bool {
+		return file.Version > k.directory.Version || file.Version == k.directory.Version && region.EncryptedCount > 0
+	}
+	return isAhead(k.bootstrap) || slices.ContainsFunc(k.listUsableEarlierFiles(), isAhead)
 }
 
 // bootstrapFile is the part of a Phone that follows the profile's bootstrap file.
@@ -127,15 +191,16 @@ func (p *Phone) changeBootstrap(change func() error) error {
 	if err != nil {
 		return err
 	}
-	return p.runStep(func(now clock.Time) error { p.adoptBootstrap(now, signed); return nil })
+	earlierFiles := parseEarlierBootstraps(contents)
+	return p.runStep(func(now clock.Time) error { p.adoptBootstrap(now, signed, earlierFiles); return nil })
 }
 
-func (p *Phone) adoptBootstrap(now clock.Time, signed []byte) {
+func (p *Phone) adoptBootstrap(now clock.Time, signed []byte, earlierFiles []*topology.Bootstrap) {
 	bootstrap, err := topology.VerifyBootstrap(signed, p.store.directory.Authorities)
-	if err != nil || reflect.DeepEqual(bootstrap, p.store.bootstrap) {
+	if err != nil || reflect.DeepEqual(bootstrap, p.store.bootstrap) && reflect.DeepEqual(earlierFiles, p.store.earlierFiles) {
 		return // Another network's file takes effect at the next Start.
 	}
-	p.store.setBootstrap(bootstrap)
+	p.store.setBootstrap(bootstrap, earlierFiles)
 	p.host.SetDirectory(p.getPermittedDirectory())
 	p.bootstrapFile.isPreferred = p.getState() != lifecycle.StateOnline
 	if p.sockets != nil && p.cancelSearch != nil && !p.isSearchOptional {
@@ -202,13 +267,23 @@ func (p *Phone) handleDirectoryEvent(now clock.Time, event *phone.Event) {
 // saveCache is setCache that also schedules a write.
 func (s *store) saveCache(cache *topology.DirectoryCache) {
 	s.setCache(cache)
-	anchor := s.anchor
-	s.saver.scheduleWrite(directoryFileName, func() error { return s.writer.writeDirectory(cache.EncodeForProfile(anchor)) })
+	anchor, fallback := s.anchor, s.fallback
+	s.saver.scheduleWrite(directoryFileName, func() error { return s.writer.writeDirectory(cache.EncodeForProfile(anchor, fallback)) })
+}
+
+// confirmDirectory must follow each registration, after which the phone accepts no older directory.
+func (p *Phone) confirmDirectory() {
+	if p.store.fallback.Version != 0 && p.store.isComplete() {
+		p.store.fallback.Version = 0
+		p.store.saveCache(p.store.cache)
+		p.host.SetDirectory(p.getPermittedDirectory())
+	}
 }
 
 func (p *Phone) adoptDirectory(now clock.Time, cache *topology.DirectoryCache) {
 	previous, wasComplete := p.store.directory, p.store.isComplete()
 	chosenRegion, _ := p.findRegion(p.options.Region) // It is nil if the user has chosen none.
+	p.store.updateFallback(cache.Directory)
 	p.store.saveCache(cache)
 	if wasComplete {
 		p.retainRegion(now, chosenRegion)
@@ -216,5 +291,19 @@ func (p *Phone) adoptDirectory(now clock.Time, cache *topology.DirectoryCache) {
 	p.host.SetDirectory(p.getPermittedDirectory())
 	if p.store.directory.Version != previous.Version {
 		p.renewal.repeatRequest()
+	}
+}
+
+// updateFallback must precede the adoption of next.
+func (k *knownDirectory) updateFallback(next *topology.Directory) {
+	switch fallback := &k.fallback; {
+	case k.cache != nil && next.Version < k.cache.Directory.Version:
+		fallback.NewestVersion = max(fallback.NewestVersion, k.cache.Directory.Version)
+		fallback.Revocations = fallback.Revocations.Merge(k.cache.Directory.ListRevocations())
+	case next.Version >= fallback.NewestVersion:
+		fallback.NewestVersion, fallback.Revocations = 0, topology.Revocations{}
+	}
+	if k.fallback.Version == 0 && next.Version > k.directory.Version && (!k.isComplete() || phone.ReplacesKeys(k.cache.Directory, next, k.home)) {
+		k.fallback.Version = k.directory.Version
 	}
 }

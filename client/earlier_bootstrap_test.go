@@ -7,15 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/protocol/topology"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 func TestBootstrapFileKeepsThePortalsOfEarlierFilesOfItsNetwork(t *testing.T) {
-	knownissue.ExpectFailure(t, "a file has erased the portals of an earlier one", checkPortalsOfEarlierFiles)
-}
-
-func checkPortalsOfEarlierFiles(t *testing.T) {
-	t.Helper()
 	for _, hasDirectory := range []bool{false, true} {
 		profile, network := copyFixture(t), newTestAuthority(t)
 		listNewPortals := func(directory *topology.Directory) (portals []topology.RouterID) {
@@ -40,7 +34,7 @@ func checkPortalsOfEarlierFiles(t *testing.T) {
 		installPortal(network, 102)
 		running.reloadBootstrap()
 		require.NoError(t, running.Close())
-		require.Equal(t, []topology.RouterID{100, 101, 102}, listNewPortals(running.store.directory), "a file has erased the portals of an earlier one")
+		require.Equal(t, []topology.RouterID{100, 101, 102}, listNewPortals(running.store.directory))
 		require.Equal(t, []topology.RouterID{100, 101, 102}, listNewPortals(openTestStore(t, profile).directory))
 
 		installPortal(newTestAuthority(t), 103)

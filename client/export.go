@@ -13,7 +13,6 @@ import (
 	"github.com/vanterra/mist/internal/config/pki"
 	"github.com/vanterra/mist/internal/config/textfile"
 	"github.com/vanterra/mist/internal/protocol/identity"
-	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // contactsBlockType holds ContactsRecord in an encrypted export.
@@ -99,7 +98,7 @@ func ImportProfileWith(options ProfileOptions, exported []byte) (*Profile, error
 func parseExport(exported []byte) (ed25519.PrivateKey, map[string][]byte, error) {
 	keyBlock, keyErr := extractBlock(exported, pki.KeyBlockType)
 	certificate, certificateErr := extractBlock(exported, membership.CertificateBlockType)
-	bootstrap, bootstrapErr := extractBlock(exported, topology.BootstrapBlockType)
+	bootstrap, bootstrapErr := encodeBootstrapRecord(exported, exported)
 	if err := cmp.Or(keyErr, certificateErr, bootstrapErr); err != nil {
 		return nil, nil, err
 	}
@@ -108,9 +107,6 @@ func parseExport(exported []byte) (ed25519.PrivateKey, map[string][]byte, error)
 		return nil, nil, err
 	}
 	if _, err := (&Profile{privateKey: identity.PrivateKey(key)}).parseCertificate(certificate); err != nil {
-		return nil, nil, err
-	}
-	if _, err := pki.ParseBootstrap(bootstrap); err != nil {
 		return nil, nil, err
 	}
 	files := map[string][]byte{membershipFileName: certificate, bootstrapFileName: bootstrap}

@@ -69,7 +69,7 @@ func (p *Profile) removeForeignLinks(bootstrap *topology.Bootstrap, networkKeys 
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if cache, err := topology.ParseProfileCache(encoded, bootstrap); err == nil {
+	if cache, _, err := topology.ParseProfileCache(encoded, bootstrap); err == nil {
 		networkKeys = slices.Concat(networkKeys, cache.Directory.Authorities, cache.ListSigners())
 	}
 	if !slices.ContainsFunc(links, isForeign) {

@@ -25,7 +25,7 @@ type Profile struct {
 	privateKey identity.PrivateKey
 	// home is that of the latest certificate that was read, or nil.
 	home atomic.Pointer[topology.Home]
-	// portalLinkMutex serializes this process's changes of portalLinksFileName.
+	// portalLinkMutex serializes this process's changes of portalLinksFileName and bootstrapFileName.
 	portalLinkMutex sync.Mutex
 }
 
@@ -215,14 +215,14 @@ func (p *Profile) readHomeName() (region string, hasMembership bool, _ error) {
 // a profile directory notices them within a second. Another network or authority takes effect at the next [Start]
 // or [Enroll], which deletes the former network's portal links, directory and saved route.
 func (p *Profile) InstallBootstrap(contents []byte) error {
-	block, err := extractBlock(contents, topology.BootstrapBlockType)
+	p.portalLinkMutex.Lock()
+	defer p.portalLinkMutex.Unlock()
+	record, _ := p.readBootstrap() // The installation is the only repair of a record that cannot be read.
+	record, err := encodeBootstrapRecord(contents, record)
 	if err != nil {
 		return err
 	}
-	if _, err := pki.ParseBootstrap(block); err != nil {
-		return err
-	}
-	return p.storage.Write(bootstrapFileName, block)
+	return p.storage.Write(bootstrapFileName, record)
 }
 
 // VerifyBootstrap returns ErrWrongFile unless contents is a bootstrap file that the profile's network has signed. Such a file is safe to

@@ -78,7 +78,7 @@ func (p *Phone) buildQuery() (transport.Query, error) {
 		case err != nil || len(region.Portals) == 0:
 		case p.searchDelay > 0 && p.store.isBootstrapAhead(region):
 			isChosen := func(listed topology.Region) bool { return listed.ID == region.ID }
-			query.Regions = append(slices.DeleteFunc(slices.Clone(p.store.bootstrap.Regions), isChosen), *region)
+			query.Regions = append(slices.DeleteFunc(p.store.listBootstrapRegions(), isChosen), *region)
 		default:
 			query.Regions = []topology.Region{*region}
 		}

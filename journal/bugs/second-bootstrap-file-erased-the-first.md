@@ -3,11 +3,7 @@
 - **Found by** an independent tester of the operator's tools (a model).
 - **Symptom.** A blocked member installed two files, of which only the first had a portal that worked. The phone stayed `unreachable`.
 - **Cause.** The installation overwrote the profile's file, so its portals were lost unless the phone had downloaded a directory in between.
-- **Fix.** The profile's file also holds the seven previous files of the same network. They supply only portals, and a later directory removes those as it does for the current file.
-- **Cost.** The record grows to eight times its size. An import adopts only the current file.
-- **Tests.** `TestBootstrapFileKeepsThePortalsOfEarlierFilesOfItsNetwork`.
-
-## The fix was undone
-
-A new tester (a model) showed that a new file then no longer removed revoked portals: 9 of 20 new phones contacted one, and none did with the release. The test is expected to fail.
-A file would have to name the portals that it revokes.
+- **Fix.** The profile's file also holds up to seven earlier files of the same network, also after an import. Each file names the revoked portals, and the phone omits those from all files and from its directory.
+  A first fix without that list was undone, because 9 of 20 new phones then contacted a revoked portal.
+- **Cost.** The record grows to eight times its size. A revocation that concerns all members, or a file of release 8bd45e4d, still ends the files of lower versions.
+- **Tests.** `TestBootstrapFileKeepsThePortalsOfEarlierFilesOfItsNetwork`, `TestNoSourceOfPortalsKeepsARevokedOne`, `TestFileOfARetiredKeyRevokesNothing`.

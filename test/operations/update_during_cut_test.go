@@ -17,7 +17,6 @@ import (
 	"github.com/vanterra/mist/internal/router/status"
 	"github.com/vanterra/mist/internal/testutil/authoritytest"
 	"github.com/vanterra/mist/internal/testutil/clustertest"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
@@ -41,49 +40,92 @@ func (n *cutNetwork) readAuthorities() []ed25519.PublicKey {
 	return signer.GetNetwork().Authorities
 }
 
-// requirePromptLogin allows many times the duration of a login, which is far less than the tests' usual timeout.
-func (n *cutNetwork) requirePromptLogin(profile *client.Profile) {
-	ctx, cancel := context.WithTimeout(n.t.Context(), 10*time.Second)
+func (n *cutNetwork) listPortalsAbroad() []*cluster.Router {
+	return slices.DeleteFunc(slices.Clone(n.outside), func(router *cluster.Router) bool { return router.Level != topology.Portal })
+}
+
+// updateOutside publishes version 2, and returns once the portals outside the region serve its directory.
+func (n *cutNetwork) updateOutside() {
+	n.publishUpdate()
+	n.submitUpdate(n.outside[0])
+	n.waitForReports(n.listPortalsAbroad(), timing.MaxRolloutTime, func(report *status.Report) bool { return report.DirectoryVersion == 2 })
+}
+
+func TestNoPhoneThatKnowsOfARevocationLogsInAtTheRevokedHome(t *testing.T) {
+	clustertest.SkipIfShort(t)
+	t.Parallel()
+	n := startCutNetwork(t)
+	_, abroad := n.getRegions()
+	profiles := map[string]*client.Profile{}
+	for _, name := range []string{"traveler", "resident", "uninformed"} {
+		member := n.logIn(name, n.home, n.home)
+		require.NoError(t, member.Close())
+		profiles[name] = member.Profile
+	}
+	n.cutRegion()
+	for _, router := range slices.Concat(n.listHomeRouters(topology.Spine), n.listHomeRouters(topology.Lighthouse)) {
+		n.runAuthority("revoke-router", router.Name)
+	}
+	n.updateOutside()
+	n.fetchDirectoryAcrossCut(profiles["traveler"], abroad, 2)
+	require.NoError(t, profiles["resident"].InstallBootstrap(readFile(t, n.Path, authority.BootstrapFile)))
+
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
-	require.NoError(n.t, localphonetest.StartPhone(n.t, profile, client.Options{Region: n.home}).Resume(ctx), "the member is locked out")
+	results := make(chan error, 2)
+	for _, name := range []string{"traveler", "resident"} {
+		phone := localphonetest.StartPhone(t, profiles[name], client.Options{Region: n.home})
+		go func() { results <- phone.Resume(ctx) }()
+	}
+	n.logInProfile(profiles["uninformed"], n.home) // The revoked routers still serve.
+	for range cap(results) {
+		require.ErrorIs(t, <-results, context.DeadlineExceeded, "a phone has logged in at the revoked home")
+	}
 }
 
 func TestUpdateInTheCoreLocksNoTravelerOutOfAHomeThatIsCutOff(t *testing.T) {
 	clustertest.SkipIfShort(t)
 	t.Parallel()
-	knownissue.ExpectFailure(t, "the member is locked out", func(t *testing.T) {
-		t.Helper()
-		n := startCutNetwork(t)
-		_, abroad := n.getRegions()
-		traveler := n.logIn("traveler", n.home, n.home)
-		require.NoError(t, traveler.Close())
-		n.cutRegion()
-		n.runAuthority("rotate-keys", "add", "--all")
-		n.publishUpdate()
-		n.submitUpdate(n.outside[0])
-		portals := slices.DeleteFunc(slices.Clone(n.outside), func(router *cluster.Router) bool { return router.Level != topology.Portal })
-		n.waitForReports(portals, timing.MaxRolloutTime, func(report *status.Report) bool { return report.DirectoryVersion == 2 })
-		n.fetchDirectoryAcrossCut(traveler.Profile, abroad, 2)
-		n.requirePromptLogin(traveler.Profile)
-	})
+	for name, getGroup := range map[string]func(*cutNetwork) string{
+		"all keys": func(*cutNetwork) string { return "--all" },
+		"all keys and a revoked portal abroad": func(n *cutNetwork) string {
+			revoked := n.listPortalsAbroad()[0]
+			n.runAuthority("revoke-router", revoked.Name)
+			n.Kill(revoked)
+			n.outside = slices.DeleteFunc(n.outside, func(router *cluster.Router) bool { return router == revoked })
+			return "--all"
+		},
+		"relay keys": func(n *cutNetwork) string { return "relay/" + n.home },
+		"spine keys": func(n *cutNetwork) string { return "spine/" + n.listHomeRouters(topology.Spine)[0].GroupName },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := startCutNetwork(t)
+			_, abroad := n.getRegions()
+			resident, traveler := n.logIn("resident", n.home, n.home), n.logIn("traveler", n.home, n.home)
+			require.NoError(t, traveler.Close())
+			n.cutRegion()
+			n.runAuthority("rotate-keys", "add", getGroup(n))
+			n.updateOutside()
+			n.fetchDirectoryAcrossCut(traveler.Profile, abroad, 2)
+			n.requireCalls(resident, n.logInProfile(traveler.Profile, n.home))
+		})
+	}
 }
 
 func TestCurrentBootstrapFileLocksNoMemberOutOfAHomeThatIsCutOff(t *testing.T) {
 	clustertest.SkipIfShort(t)
 	t.Parallel()
-	knownissue.ExpectFailure(t, "the member is locked out", func(t *testing.T) {
-		t.Helper()
-		n := startCutNetwork(t)
-		member := n.logIn("member", n.home, n.home)
-		require.NoError(t, member.Close())
-		n.cutRegion()
-		for _, elapsed := range []time.Duration{0, timing.MaxCutDuration} {
-			authoritytest.Publish(t, n.Manifest, func(signer *authority.Authority, publication *authority.Publication) error {
-				publication.Now, publication.IsDistributed = publication.Now.Add(elapsed), true
-				return signer.RotateGroupKeys("relay/"+n.home, authority.StageAdd, publication.Now)
-			})
-		}
-		require.NoError(t, member.Profile.InstallBootstrap(readFile(t, n.Path, authority.BootstrapFile)))
-		n.requirePromptLogin(member.Profile)
-	})
+	n := startCutNetwork(t)
+	member := n.logIn("member", n.home, n.home)
+	require.NoError(t, member.Close())
+	n.cutRegion()
+	for _, elapsed := range []time.Duration{0, timing.MaxCutDuration} {
+		authoritytest.Publish(t, n.Manifest, func(signer *authority.Authority, publication *authority.Publication) error {
+			publication.Now, publication.IsDistributed = publication.Now.Add(elapsed), true
+			return signer.RotateGroupKeys("relay/"+n.home, authority.StageAdd, publication.Now)
+		})
+	}
+	require.NoError(t, member.Profile.InstallBootstrap(readFile(t, n.Path, authority.BootstrapFile)))
+	n.requireCalls(n.logInProfile(member.Profile, n.home), n.logIn("newcomer", n.home, n.home))
 }

@@ -79,7 +79,7 @@ type state struct {
 	// Network is the last published version, or nil.
 	Network     *topologyfile.Network
 	PublishTime time.Time
-	// RecentDirectories holds the directories after Network.OldestDirectoryVersion, oldest first.
+	// RecentDirectories holds the directories after the oldest one that any new phone accepts, oldest first.
 	RecentDirectories []directoryPublication `json:",omitempty"`
 	// FirstBundleTimes holds the time of the publication that wrote each router's first bundle.
 	FirstBundleTimes map[string]time.Time `json:",omitempty"`

@@ -45,7 +45,7 @@ func (a *Authority) IssueBootstrap(portalNames, regionNames []string) (contents 
 		}
 	}
 	bootstrap := cache.Directory.NewBootstrap(portals)
-	bootstrap.OldestVersion = network.OldestDirectoryVersion
+	bootstrap.OldestVersion, bootstrap.OldestRegionalVersion = network.OldestDirectoryVersion, network.OldestRegionalVersion
 	contents, err = a.getSigner().SignBootstrap(bootstrap)
 	return contents, listedNames, err
 }

@@ -127,6 +127,7 @@ func (a *Authority) signNextVersion(publication Publication) (map[string][]byte,
 		a.finishRotations()
 	}
 	a.assignGroupKeys(network, publication.Now)
+	a.assignDirectoryRevocations(network)
 	var tag [4]byte
 	_, _ = rand.Read(tag[:]) // Documented never to fail.
 	for index := range network.Groups {
@@ -222,10 +223,12 @@ type directoryPublication struct {
 }
 
 // signBootstrap lets new phones accept the directory that portals serve before they have network. The authority
-// cannot tell which updates were submitted, so it takes a publication to be active after timing.SubmissionPeriod.
+// cannot tell which updates were submitted, so it takes a publication to be active after timing.SubmissionPeriod, and
+// in a region with a home only timing.MaxCutDuration later.
 func (a *Authority) signBootstrap(network *topologyfile.Network, directory *topology.DirectoryCache, now time.Time) ([]byte, error) {
 	previous := a.getPublishedNetwork()
 	network.OldestDirectoryVersion = cmp.Or(previous.OldestDirectoryVersion, previous.DirectoryVersion, 1)
+	regionalVersion := cmp.Or(previous.OldestRegionalVersion, network.OldestDirectoryVersion)
 	recent := a.state.RecentDirectories
 	if len(recent) == 0 || recent[len(recent)-1].Version < previous.DirectoryVersion {
 		recent = append(recent[:min(len(recent), maxRecentDirectories-1)], directoryPublication{previous.DirectoryVersion, a.state.PublishTime})
@@ -234,10 +237,18 @@ func (a *Authority) signBootstrap(network *topologyfile.Network, directory *topo
 		if now.Sub(published.Time) >= timing.SubmissionPeriod {
 			network.OldestDirectoryVersion = max(network.OldestDirectoryVersion, published.Version)
 		}
+		if now.Sub(published.Time) >= timing.SubmissionPeriod+timing.MaxCutDuration {
+			regionalVersion = max(regionalVersion, published.Version)
+		}
 	}
-	a.state.RecentDirectories = slices.DeleteFunc(recent, func(published directoryPublication) bool { return published.Version <= network.OldestDirectoryVersion })
+	if len(network.ListRegionalHomes()) > 0 {
+		network.OldestRegionalVersion = regionalVersion
+	}
+	a.state.RecentDirectories = slices.DeleteFunc(recent, func(published directoryPublication) bool {
+		return published.Version <= cmp.Or(network.OldestRegionalVersion, network.OldestDirectoryVersion)
+	})
 	bootstrap := directory.Directory.NewBootstrap(directory.SelectBootstrapPortals())
-	bootstrap.OldestVersion = network.OldestDirectoryVersion
+	bootstrap.OldestVersion, bootstrap.OldestRegionalVersion = network.OldestDirectoryVersion, network.OldestRegionalVersion
 	return a.getSigner().SignBootstrap(bootstrap)
 }
 

@@ -54,6 +54,7 @@ func (a *Authority) ParseBundle(encoded []byte) (InstalledBundle, error) {
 	if view.Self.Level != topology.Portal {
 		installed.secrets.Keys = contents.Secrets
 		installed.secrets.ActiveIndex, err = contents.FindSecret(view.KeyGeneration)
+		installed.secrets.IsExposed = installed.secrets.getNextStage() == StageActivate // A bundle does not tell why its rotation has started.
 	}
 	return installed, err
 }
@@ -96,6 +97,7 @@ func (a *Authority) Recover(spec *topologyfile.Spec, bundles []InstalledBundle, 
 	}
 	serviceFindings = slices.Concat(serviceFindings, a.recoverServers(previous, bundles), a.recoverActiveKey(bundles))
 	a.recoverOldestDirectory(bundles)
+	a.recoverDirectoryRevocations(previous, bundles)
 	a.recoverRevokedPortals(previous, bundles)
 	if len(network.RevokedRouters) > len(previous.RevokedRouters) {
 		a.replaceFormerSecrets(now)
@@ -136,6 +138,7 @@ func (a *Authority) recoverOldestDirectory(bundles []InstalledBundle) {
 		}
 	}
 	if network := a.state.Network; len(versions) > 0 {
+		network.OldestRegionalVersion = max(network.OldestRegionalVersion, slices.Min(versions))
 		network.OldestDirectoryVersion = max(network.OldestDirectoryVersion, slices.Min(versions))
 	}
 }

@@ -39,6 +39,8 @@ type rotation[K any] struct {
 	ActiveIndex int
 	// Unpublished reports a stage that no published version holds yet.
 	Unpublished bool
+	// IsExposed is set from replaceExposedKeys until a published version has another active key.
+	IsExposed bool `json:",omitempty"`
 }
 
 func (r *rotation[K]) isValid() bool   { return r.ActiveIndex >= 0 && r.ActiveIndex < len(r.Keys) }
@@ -131,7 +133,11 @@ func (a *Authority) RotateGroupKeys(path string, stage Stage, now time.Time) err
 // replaceExposedKeys starts a rotation that the next publication finishes, unless Publication.IsStaged is set.
 func (a *Authority) replaceExposedKeys(path string, now time.Time) error {
 	a.state.HasExposedGroupKeys = true
-	return a.RotateGroupKeys(path, StageAdd, now)
+	if err := a.RotateGroupKeys(path, StageAdd, now); err != nil {
+		return err
+	}
+	a.state.Secrets[path].IsExposed = true
+	return nil
 }
 
 // listOverratchetedGroups returns the groups whose newest secret lacks an epoch that is in use at now, because earlier

@@ -22,6 +22,8 @@ type Network struct {
 	DirectoryVersion uint64
 	// OldestDirectoryVersion is topology.Bootstrap.OldestVersion.
 	OldestDirectoryVersion uint64 `json:",omitempty"`
+	// OldestRegionalVersion is that of topology.Bootstrap. A publication without a regional home leaves it zero.
+	OldestRegionalVersion uint64 `json:",omitempty"`
 	// SignedDirectory is what portals serve, and DirectoryKey and MemberPasses belong to it. A version that had cleartext portals has none of them.
 	SignedDirectory []byte                `json:",omitempty"`
 	DirectoryKey    topology.DirectoryKey `json:",omitzero"`
@@ -41,6 +43,8 @@ type Network struct {
 	Issuer         Issuer                     `json:",omitzero"`
 	// RevokedPortals is topology.Directory.RevokedPortals.
 	RevokedPortals []topology.PortalKeyDigest `json:",omitempty"`
+	// DirectoryRevocations is topology.Directory.Revocations.
+	DirectoryRevocations topology.Revocations `json:",omitzero"`
 	// PortalLinks holds the link of each set of unlisted portals, by the set's name.
 	PortalLinks map[string]*portallink.Contents `json:",omitempty"`
 	// FormerGroups and FormerNodes were in an earlier version. They keep their IDs in case they return.

@@ -36,6 +36,7 @@ func Reconstruct(spec *Spec, previous *Network, views []*topology.View) (*Networ
 		Version: previous.Version, RevokedMembers: previous.RevokedMembers, Revocations: previous.Revocations, Issuer: previous.Issuer,
 		LastRouterID: previous.LastRouterID, LastGroupID: map[topology.Level]topology.GroupID{},
 		RevokedRouters: slices.Clone(previous.RevokedRouters), OldestDirectoryVersion: previous.OldestDirectoryVersion,
+		OldestRegionalVersion: previous.OldestRegionalVersion,
 	}
 	maps.Copy(network.LastGroupID, previous.LastGroupID)
 	for _, id := range previous.ListHomes() {

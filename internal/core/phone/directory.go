@@ -109,6 +109,26 @@ func changesLighthouses(previous, next *topology.Directory) bool {
 	})
 }
 
+// ReplacesKeys reports whether a member of home may fail to register with next where the routers still have the keys of previous.
+// Every such change makes the member register again. One new global spine key does not count, because the phone has other groups.
+func ReplacesKeys(previous, next *topology.Directory, home topology.Home) bool {
+	old, wasListed := previous.GetHome(home)
+	current, isListed := next.GetHome(home)
+	if !wasListed || !isListed {
+		return wasListed
+	}
+	hasSameSpineKey := slices.ContainsFunc(old.Spines, func(key topology.GroupKey) bool { return slices.Contains(current.Spines, key) })
+	return !slices.Equal(old.Lighthouses, current.Lighthouses) || !slices.Equal(old.Slots, current.Slots) || hasNewRegionKey(previous, next) ||
+		!hasSameSpineKey || home.IsRegional() && hasNewKey(old.Spines, current.Spines)
+}
+
+func hasNewRegionKey(previous, next *topology.Directory) bool {
+	return slices.ContainsFunc(previous.Regions, func(old topology.Region) bool {
+		region := getRegion(next, old.ID)
+		return region.ID != old.ID || region.KeyGeneration != old.KeyGeneration
+	})
+}
+
 // hasNewKey reports whether a group that is in both lists has changed its key.
 func hasNewKey(previous, next []topology.GroupKey) bool {
 	return slices.ContainsFunc(previous, func(old topology.GroupKey) bool {
@@ -125,11 +145,7 @@ func invalidatesHandles(previous, next *topology.Directory) bool {
 		// The phones of a regional spine group would show their portals that they have that home.
 		return isListed && (hasNewKey(old.Lighthouses, home.Lighthouses) || old.ID.IsRegional() && hasNewKey(old.Spines, home.Spines))
 	})
-	hasNewRegionKey := slices.ContainsFunc(previous.Regions, func(old topology.Region) bool {
-		region := getRegion(next, old.ID)
-		return region.ID != old.ID || region.KeyGeneration != old.KeyGeneration
-	})
-	return next.HandleEpoch < previous.HandleEpoch || hasNewLighthouseKey || hasNewRegionKey
+	return next.HandleEpoch < previous.HandleEpoch || hasNewLighthouseKey || hasNewRegionKey(previous, next)
 }
 
 func (g *registration) hasStaleKeys(r *route) bool {

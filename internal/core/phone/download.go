@@ -47,12 +47,31 @@ func (p *Phone) RecordRegionRetirement(now clock.Time) {
 	p.registration.scheduleRequest(now.Add(p.host.drawBetween(0, window)))
 }
 
-// handleDirectoryVersion starts a download if a portal announces a newer directory. A failed or
+// handleDirectoryVersion starts a download if a portal announces a newer directory, or an older one that the phone needs. A failed or
 // rejected download is repeated at the next announcement.
 func (v *portalConnections) handleDirectoryVersion(now clock.Time, index int, version uint64) {
-	current := v.phone.host.config.Directory
-	if v.phone.host.config.FetchDirectory && v.download == nil && (version > current.Version || isBootstrap(current)) {
-		v.startDownload(now, index, isBootstrap(current))
+	current, older := v.phone.host.config.Directory, &v.phone.registration.login.olderDirectoryAttachments
+	*older &^= 1 << index
+	if current.FallbackVersion != 0 && version >= current.FallbackVersion && version < current.Version {
+		*older |= 1 << index
+	}
+	needsWhole := isBootstrap(current) || v.needsOlderDirectory(index)
+	if v.phone.host.config.FetchDirectory && v.download == nil && (version > current.Version || needsWhole) {
+		v.startDownload(now, index, needsWhole)
+	}
+}
+
+// needsOlderDirectory reports whether the phone takes the directory of the portal at index although it is older. The other portal must
+// announce an older one too, or be absent, so that one seized portal cannot return the phone to replaced keys.
+func (v *portalConnections) needsOlderDirectory(index int) bool {
+	older, other := v.phone.registration.login.olderDirectoryAttachments, &v.attachments[1-index]
+	switch {
+	case v.phone.host.config.Directory.FallbackVersion == 0 || older&(1<<index) == 0:
+		return false
+	case other.isEstablished:
+		return older == bothAttachments
+	default:
+		return other.unansweredCount > 1 || len(getPortals(v.phone.host.config.Directory, v.region)) == 1
 	}
 }
 
@@ -63,13 +82,19 @@ func (e *Event) UpdateDirectory(now clock.Time, cache *topology.DirectoryCache, 
 	if e.Kind == EventDirectoryKey {
 		return cache.WithKey(topology.DirectoryKey(e.Data))
 	}
+	oldestVersion := current.Version
+	if e.Version < current.Version && current.FallbackVersion != 0 && (e.Phone.visit.needsOlderDirectory(0) || e.Phone.visit.needsOlderDirectory(1)) {
+		oldestVersion = current.FallbackVersion
+	}
 	next, err := cache.Update(e.Data, current.Authorities)
 	switch {
 	case e.isPartial && errors.Is(err, topology.ErrIncompleteDirectory):
 		e.Phone.visit.fetchWholeDirectory(now)
 		return cache, nil
-	case err == nil && next.Directory.Version < current.Version:
-		return nil, fmt.Errorf("directory has version %d, which is older than version %d", next.Directory.Version, current.Version)
+	case err == nil && next.Directory.Version < oldestVersion:
+		return nil, fmt.Errorf("directory has version %d, which is older than version %d", next.Directory.Version, oldestVersion)
+	case err == nil && oldestVersion < current.Version && next.Directory.Version >= current.Version:
+		return nil, fmt.Errorf("directory has version %d, but its portal has announced version %d", next.Directory.Version, e.Version)
 	default:
 		return next, err
 	}

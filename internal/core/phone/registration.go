@@ -105,6 +105,8 @@ type login struct {
 	followsOtherDevice bool
 	// isShuttingDown is set from StartShutdown until PowerOff.
 	isShuttingDown bool
+	// olderDirectoryAttachments holds those whose portals have last announced an older directory, which topology.Directory.FallbackVersion permits.
+	olderDirectoryAttachments attachmentSet
 	// hasDeferredLogout is set once a Logout has waited for the peers of calls.
 	hasDeferredLogout bool
 }

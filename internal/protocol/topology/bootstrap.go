@@ -1,6 +1,9 @@
 package topology
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A bootstrap file lists two portals in each of a few regions: enough to survive outages, and small
 // enough to paste. Anybody who has the file can block them.
@@ -40,7 +43,7 @@ func (c *DirectoryCache) SelectBootstrapPortals() (portals []RouterID) {
 
 // NewBootstrap returns a bootstrap file with portals. It also names each region with a home, which an invitation may offer.
 func (d *Directory) NewBootstrap(portals []RouterID) *Bootstrap {
-	bootstrap := &Bootstrap{Version: d.Version, Authorities: d.Authorities}
+	bootstrap := &Bootstrap{Version: d.Version, Authorities: d.Authorities, Revocations: d.Revocations}
 	for _, region := range d.Regions {
 		region.Portals = slices.DeleteFunc(slices.Clone(region.Portals), func(portal PortalEntry) bool { return !slices.Contains(portals, portal.ID) })
 		if _, hasHome := d.GetHome(Home(region.ID)); hasHome || len(region.Portals) > 0 {
@@ -50,14 +53,36 @@ func (d *Directory) NewBootstrap(portals []RouterID) *Bootstrap {
 	return bootstrap
 }
 
-// MergeBootstrap returns the directory with the portals of bootstrap, except for those that a later version has changed or removed.
-// A holder that can read no portal keeps those too. The result has the Authorities of whichever is newer.
-func (c *DirectoryCache) MergeBootstrap(bootstrap *Bootstrap) *Directory {
+// GetOldestVersion returns that of the oldest directory which a member of home accepts, unless a revocation has ended it.
+func (b *Bootstrap) GetOldestVersion(home Home) uint64 {
+	if home.IsRegional() && b.OldestRegionalVersion != 0 {
+		return b.OldestRegionalVersion
+	}
+	return cmp.Or(b.OldestVersion, b.Version)
+}
+
+// MergeBootstrap returns the directory with the portals of bootstrap and others, except for those that a later version has changed or removed.
+// A holder that can read no portal keeps those too. The result has the Authorities of bootstrap if that is newer.
+func (c *DirectoryCache) MergeBootstrap(bootstrap *Bootstrap, others ...*Bootstrap) *Directory {
 	directory := *c.Directory
 	directory.Regions = slices.Clone(directory.Regions)
 	if bootstrap.Version > directory.Version {
 		directory.Authorities = bootstrap.Authorities
 	}
+	files := slices.Concat(others, []*Bootstrap{bootstrap})
+	slices.SortStableFunc(files, func(a, b *Bootstrap) int { return cmp.Compare(a.Version, b.Version) })
+	for _, file := range files {
+		c.addPortals(&directory, file)
+	}
+	return &directory
+}
+
+// MergeRegions returns the regions of the file, with the portals of others.
+func (b *Bootstrap) MergeRegions(others ...*Bootstrap) []Region {
+	return (&DirectoryCache{Directory: &Directory{Regions: b.Regions}}).MergeBootstrap(b, others...).Regions
+}
+
+func (c *DirectoryCache) addPortals(directory *Directory, bootstrap *Bootstrap) {
 	for _, listed := range bootstrap.Regions {
 		for _, portal := range listed.Portals {
 			if bootstrap.Version <= directory.Version && c.HasCleartext() && !c.isUnchangedSince(portal.ID, bootstrap.Version) {
@@ -70,7 +95,6 @@ func (c *DirectoryCache) MergeBootstrap(bootstrap *Bootstrap) *Directory {
 			directory.Regions[index].setPortal(portal)
 		}
 	}
-	return &directory
 }
 
 func (c *DirectoryCache) isUnchangedSince(portal RouterID, version uint64) bool {

@@ -7,12 +7,23 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
+// Fallback is what a phone stores to return to an older directory. The two sides of a cut activate an update separately, so a directory
+// from one side may have keys that the other does not know. See journal/older-directories.md.
+type Fallback struct {
+	// Version is that of the last directory whose keys the phone has used, or zero if it has registered with those of the stored one.
+	Version uint64 `cbor:"1,keyasint,omitempty"`
+	// NewestVersion is zero unless the phone has returned from that version to the stored one. Revocations then holds those of NewestVersion.
+	NewestVersion uint64      `cbor:"2,keyasint,omitempty"`
+	Revocations   Revocations `cbor:"3,keyasint,omitzero"`
+}
+
 // provenance is what a phone stores about its acceptance of a directory, if the directory alone does not show that.
 type provenance struct {
 	// Anchor holds the Authorities of the phone's bootstrap file, and Authorities those of the directory. No chain of endorsements
 	// connects them after an authority has lost its newest key, and signs with an earlier one.
 	Anchor      []ed25519.PublicKey `cbor:"1,keyasint"`
 	Authorities []ed25519.PublicKey `cbor:"2,keyasint"`
+	Fallback    Fallback            `cbor:"4,keyasint,omitzero"`
 }
 
 func (p *provenance) hasAnchor(bootstrap *Bootstrap) bool {
@@ -20,27 +31,31 @@ func (p *provenance) hasAnchor(bootstrap *Bootstrap) bool {
 }
 
 // EncodeForProfile is [DirectoryCache.Encode] for a phone that has accepted the directory under bootstrap.
-func (c *DirectoryCache) EncodeForProfile(bootstrap *Bootstrap) []byte {
+func (c *DirectoryCache) EncodeForProfile(bootstrap *Bootstrap, fallback Fallback) []byte {
 	cache := *c
-	if !HasCommonKey(c.ListSigners(), bootstrap.Authorities) {
-		cache.stored.Provenance = &provenance{bootstrap.Authorities, c.Directory.Authorities}
+	if fallback.Version != 0 || fallback.NewestVersion != 0 || !HasCommonKey(c.ListSigners(), bootstrap.Authorities) {
+		cache.stored.Provenance = &provenance{bootstrap.Authorities, c.Directory.Authorities, fallback}
 	}
 	return cache.Encode()
 }
 
 // ParseProfileCache is [ParseDirectoryCache] for the phone with bootstrap. It also trusts a directory that the phone has accepted
 // under the same authorities.
-func ParseProfileCache(encoded []byte, bootstrap *Bootstrap) (*DirectoryCache, error) {
+func ParseProfileCache(encoded []byte, bootstrap *Bootstrap) (*DirectoryCache, Fallback, error) {
 	stored, err := decodeStoredCache(encoded)
 	if err != nil {
-		return nil, err
+		return nil, Fallback{}, err
 	}
 	trusted, accepted := bootstrap.Authorities, stored.Provenance
 	if accepted.hasAnchor(bootstrap) {
 		trusted = slices.Concat(trusted, accepted.Authorities)
 	}
 	stored.Provenance = nil
-	return openDirectory(stored, nil, trusted)
+	cache, err := openDirectory(stored, nil, trusted)
+	if err != nil || accepted == nil {
+		return cache, Fallback{}, err
+	}
+	return cache, accepted.Fallback, nil
 }
 
 // IsForeignCache reports whether encoded is an intact directory of another network than that of bootstrap. networkKeys holds all known

@@ -118,12 +118,16 @@ type Directory struct {
 	Homes []HomeDirectory `cbor:"70,keyasint,omitempty"`
 	// RevokedPortals holds the unlisted portals that were revoked last. Only the holder of a link can tell which they are.
 	RevokedPortals []PortalKeyDigest `cbor:"80,keyasint,omitempty"`
+	// Revocations limits the use of earlier versions.
+	Revocations Revocations `cbor:"81,keyasint,omitzero"`
 
 	// A DirectoryCache sets the remaining fields. Key is its holder's, and NeedsKey reports that a portal or the pass is in a record which
 	// the holder cannot decrypt. MemberPass is zero if the holder has never decrypted one.
 	Key        DirectoryKey `cbor:"-"`
 	NeedsKey   bool         `cbor:"-"`
 	MemberPass MemberPass   `cbor:"-"`
+	// FallbackVersion, unless it is zero, is that of the oldest directory which the phone accepts in place of this one.
+	FallbackVersion uint64 `cbor:"-"`
 }
 
 // Region lists the portals of one region.
@@ -171,4 +175,8 @@ type Bootstrap struct {
 	// OldestVersion, unless it is zero, is that of the oldest directory which a phone accepts. Portals serve
 	// one from before Version until the update that came with the file is active.
 	OldestVersion uint64 `cbor:"4,keyasint,omitempty"`
+	// OldestRegionalVersion, unless it is zero, replaces OldestVersion for the members of regional homes. Their regions may be cut off.
+	OldestRegionalVersion uint64 `cbor:"5,keyasint,omitempty"`
+	// Revocations is that of the directory.
+	Revocations Revocations `cbor:"6,keyasint,omitzero"`
 }

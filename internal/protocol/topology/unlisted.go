@@ -23,7 +23,7 @@ func DeriveSecretPath(staticKey [32]byte) string {
 	return "/" + hex.EncodeToString(digest[:16])
 }
 
-// PortalKeyDigest identifies the static key of an unlisted portal, and reveals neither that nor its secret path.
+// PortalKeyDigest identifies the static key of a portal, and reveals neither that nor the secret path of an unlisted one.
 type PortalKeyDigest [8]byte
 
 // HashPortalKey returns the digest of staticKey.

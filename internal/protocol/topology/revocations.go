@@ -1,0 +1,79 @@
+package topology
+
+import (
+	"maps"
+	"slices"
+)
+
+// Revocations tells a phone which parts of earlier directories and bootstrap files it must no longer use. A routine replacement of keys
+// is no revocation. See journal/older-directories.md.
+type Revocations struct {
+	// OldestVersion is that of the last revocation that concerns all members. It is zero in a document of release 8bd45e4d or earlier,
+	// which says nothing about revocations.
+	OldestVersion uint64 `cbor:"1,keyasint,omitempty"`
+	// Homes holds the later revocations that concern only one home, by ascending home.
+	Homes []HomeRevocation `cbor:"2,keyasint,omitempty" json:",omitempty"`
+	// Portals holds revoked portals. It has every listed one that was revoked after OldestVersion.
+	Portals []PortalKeyDigest `cbor:"3,keyasint,omitempty" json:",omitempty"`
+}
+
+// HomeRevocation is the version of the first directory without any revoked key of Home.
+type HomeRevocation struct {
+	_       struct{} `cbor:",toarray"`
+	Home    Home
+	Version uint64
+}
+
+// GetOldestVersion returns that of the oldest directory which no revocation has ended for a member of home.
+func (r Revocations) GetOldestVersion(home Home) uint64 {
+	return max(r.OldestVersion, r.getHomeVersion(home))
+}
+
+func (r Revocations) getHomeVersion(home Home) uint64 {
+	if index := slices.IndexFunc(r.Homes, func(revocation HomeRevocation) bool { return revocation.Home == home }); index >= 0 {
+		return r.Homes[index].Version
+	}
+	return 0
+}
+
+// Merge returns the revocations of r and other.
+func (r Revocations) Merge(other Revocations) Revocations {
+	merged, versions := Revocations{OldestVersion: max(r.OldestVersion, other.OldestVersion)}, map[Home]uint64{}
+	for _, revocation := range slices.Concat(r.Homes, other.Homes) {
+		versions[revocation.Home] = max(versions[revocation.Home], revocation.Version)
+	}
+	for _, home := range slices.Sorted(maps.Keys(versions)) {
+		merged.Homes = append(merged.Homes, HomeRevocation{Home: home, Version: versions[home]})
+	}
+	for _, digest := range slices.Concat(r.Portals, other.Portals) {
+		if !slices.Contains(merged.Portals, digest) {
+			merged.Portals = append(merged.Portals, digest)
+		}
+	}
+	return merged
+}
+
+// ListRevocations returns d.Revocations with the unlisted portals.
+func (d *Directory) ListRevocations() Revocations {
+	return d.Revocations.Merge(Revocations{Portals: d.RevokedPortals})
+}
+
+// ApplyRevocations removes the revoked portals, and the regional homes whose keys in this version are revoked. It changes no slice of d in place.
+func (d *Directory) ApplyRevocations(revocations Revocations) {
+	d.RevokedPortals, d.Regions = revocations.Merge(Revocations{Portals: d.RevokedPortals}).Portals, revocations.FilterPortals(d.Regions)
+	d.Homes = slices.DeleteFunc(slices.Clone(d.Homes), func(home HomeDirectory) bool { return revocations.getHomeVersion(home.ID) > d.Version })
+}
+
+// FilterPortals returns regions without the revoked portals.
+func (r Revocations) FilterPortals(regions []Region) []Region {
+	if len(r.Portals) == 0 {
+		return regions
+	}
+	regions = slices.Clone(regions)
+	for index := range regions {
+		regions[index].Portals = slices.DeleteFunc(slices.Clone(regions[index].Portals), func(portal PortalEntry) bool {
+			return slices.Contains(r.Portals, HashPortalKey(portal.PublicKey))
+		})
+	}
+	return regions
+}
