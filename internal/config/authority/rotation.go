@@ -86,6 +86,21 @@ func (r *rotation[K]) applyStage(stage Stage, generateKey func() K) error {
 	return nil
 }
 
+// removeLeastNeededKey makes room for the StageAdd of a revocation, which must not fail. It prefers a key that has sealed nothing,
+// and among those an unpublished one, whose generation number can be used again.
+func (r *rotation[K]) removeLeastNeededKey() {
+	var index int
+	switch pendingCount := len(r.Keys) - 1 - r.ActiveIndex; {
+	case pendingCount > 0 && r.Unpublished:
+		index = len(r.Keys) - 1
+	case pendingCount > 1: // The newest key stays, because the next generation number follows its own.
+		index = r.ActiveIndex + 1
+	default:
+		r.ActiveIndex--
+	}
+	r.Keys = slices.Delete(slices.Clone(r.Keys), index, index+1)
+}
+
 // RotateAuthorityKey applies one stage to the authority's own key. StageRetire invalidates every
 // membership certificate that was issued before StageActivate.
 func (a *Authority) RotateAuthorityKey(stage Stage) error {
@@ -133,6 +148,9 @@ func (a *Authority) RotateGroupKeys(path string, stage Stage, now time.Time) err
 // replaceExposedKeys starts a rotation that the next publication finishes, unless Publication.IsStaged is set.
 func (a *Authority) replaceExposedKeys(path string, now time.Time) error {
 	a.state.HasExposedGroupKeys = true
+	if secrets := a.state.Secrets[path]; secrets != nil && len(secrets.Keys) == maxLiveKeys {
+		secrets.removeLeastNeededKey()
+	}
 	if err := a.RotateGroupKeys(path, StageAdd, now); err != nil {
 		return err
 	}
