@@ -45,9 +45,6 @@ func newPushGatewayCommand() *cobra.Command {
 			if err != nil {
 				return markFailure(fmt.Errorf("%w\nno address of a gateway is free on this host; select one with --listen", err))
 			}
-			if buffered, hasBuffer := socket.(interface{ SetReadBuffer(int) error }); hasBuffer {
-				_ = buffered.SetReadBuffer(pushgateway.ReadBufferSize) // A lighthouse repeats a request that a smaller one loses.
-			}
 			defer tuning.Start(command.Context(), runtime.GOMAXPROCS(0))()
 			gateway := pushgateway.New(file, openLog(command.ErrOrStderr()))
 			servers, ctx := errgroup.WithContext(command.Context())
@@ -72,7 +69,7 @@ func listenOnAny(addresses []netip.AddrPort) (net.PacketConn, error) {
 	for _, address := range addresses {
 		socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
 		if err == nil {
-			return socket, nil
+			return pushgateway.NewSocket(socket)
 		}
 		errs = append(errs, err)
 	}

@@ -36,16 +36,17 @@ func startSlowService(b *testing.B) *httptest.Server {
 }
 
 // serveGateway returns a socket that is connected to g.
-func serveGateway(b *testing.B, g *Gateway) *net.UDPConn {
+func serveGateway(b testing.TB, g *Gateway) *net.UDPConn {
 	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(b, err)
 	client, err := net.DialUDP("udp", nil, socket.LocalAddr().(*net.UDPAddr))
 	require.NoError(b, err)
-	require.NoError(b, socket.SetReadBuffer(ReadBufferSize))
-	require.NoError(b, client.SetReadBuffer(ReadBufferSize))
+	timed, err := NewSocket(socket)
+	require.NoError(b, err)
+	require.NoError(b, client.SetReadBuffer(readBufferSize))
 	ctx, cancel := context.WithCancel(b.Context())
 	var serving sync.WaitGroup
-	serving.Go(func() { assert.NoError(b, g.Serve(ctx, socket)) })
+	serving.Go(func() { assert.NoError(b, g.Serve(ctx, timed)) })
 	b.Cleanup(func() { cancel(); serving.Wait(); _ = client.Close() })
 	return client
 }

@@ -29,6 +29,7 @@ const (
 	resultProbe           result = "probe"
 	resultFailed          result = "failed"
 	resultMerged          result = "merged"
+	resultLate            result = "late"
 	resultRateLimited     result = "rate_limited"
 	resultOverload        result = "overload"
 	resultUnlistedService result = "unlisted_service"

@@ -58,7 +58,7 @@ func (f *fixture) sendRequest(token *push.SealedToken) result {
 func (f *fixture) repeatRequest(token *push.SealedToken) result {
 	defer f.senders.Wait()
 	request := push.Request{Attempt: f.attempt, Time: f.now.Unix(), Token: *token}
-	return f.handleRequest(f.t.Context(), f.now, request.Seal(nil, f.keys.Request), f.receiveReply)
+	return f.handleRequest(f.t.Context(), f.now, 0, request.Seal(nil, f.keys.Request), f.receiveReply)
 }
 
 func (f *fixture) receiveReply(datagram []byte) {
@@ -140,8 +140,8 @@ func TestOnlyAFailureIsRetriedEarlyAndNoneLogsTheToken(t *testing.T) {
 func TestInvalidRequestsCauseNoPush(t *testing.T) {
 	f := newFixture(t)
 	request := push.Request{Time: f.now.Unix(), Token: *f.sealToken(f.service.URL)}
-	require.Equal(t, resultInvalidRequest, f.handleRequest(t.Context(), f.now, request.Seal(nil, crypt.LayerKey{}), f.receiveReply))
-	require.Equal(t, resultExpiredRequest, f.handleRequest(t.Context(), f.now.Add(2*timing.PushRequestLifetime), request.Seal(nil, f.keys.Request), f.receiveReply))
+	require.Equal(t, resultInvalidRequest, f.handleRequest(t.Context(), f.now, 0, request.Seal(nil, crypt.LayerKey{}), f.receiveReply))
+	require.Equal(t, resultExpiredRequest, f.handleRequest(t.Context(), f.now.Add(2*timing.PushRequestLifetime), 0, request.Seal(nil, f.keys.Request), f.receiveReply))
 	require.Zero(t, f.reply)
 	require.Equal(t, resultInvalidToken, f.sendRequest(&push.SealedToken{9}))
 	require.Empty(t, f.subscription.Messages)

@@ -37,15 +37,17 @@ func newLimits() *limits {
 	return &limits{seed: maphash.MakeSeed(), retryTimes: map[push.AttemptID]time.Time{}, buckets: map[uint64]*rate.Limiter{}}
 }
 
-// claimAttempt returns the status of attempt, or makes it pending and returns zero if its push is due.
-func (l *limits) claimAttempt(now time.Time, attempt push.AttemptID) push.Status {
+// claimAttempt returns the status of attempt, or zero if its push is due. It then makes attempt pending, unless isLate is set.
+func (l *limits) claimAttempt(now time.Time, attempt push.AttemptID, isLate bool) push.Status {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.removeExpired(now)
 	if status := l.attempts.GetStatus(attempt); status != 0 && (status != push.StatusFailed || now.Before(l.retryTimes[attempt])) {
 		return status
 	}
-	l.attempts.SetStatus(attempt, push.StatusPending)
+	if !isLate {
+		l.attempts.SetStatus(attempt, push.StatusPending)
+	}
 	return 0
 }
 

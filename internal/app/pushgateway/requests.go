@@ -14,9 +14,6 @@ import (
 	"github.com/vanterra/mist/internal/router/erasure"
 )
 
-// ReadBufferSize holds the requests of timing.PushFailoverTimeout at the design load.
-const ReadBufferSize = 8 << 20
-
 // senderFrame grows a sender's stack in one step, while that has no frames to copy.
 type senderFrame [8 << 10]byte
 
@@ -24,6 +21,7 @@ type senderFrame [8 << 10]byte
 type replySender func(datagram []byte)
 
 // Serve handles the lighthouses' requests on socket until ctx ends, and closes it. It replies only to authentic ones.
+// socket must pass on the source addresses of NewSocket.
 func (g *Gateway) Serve(ctx context.Context, socket net.PacketConn) error {
 	for _, sender := range g.serviceSenders {
 		defer sender.transport.CloseIdleConnections()
@@ -47,15 +45,20 @@ func (g *Gateway) readRequests(ctx context.Context, socket net.PacketConn) error
 		} else if err != nil {
 			return err
 		}
+		var wait time.Duration
+		if timed, isTimed := source.(timedAddress); isTimed {
+			wait = timed.wait
+		}
 		sendReply := func(datagram []byte) { _, _ = socket.WriteTo(datagram, source) } // The lighthouse repeats its request.
-		if refusal := g.handleRequest(ctx, time.Now(), buffer[:size], sendReply); refusal != "" {
+		if refusal := g.handleRequest(ctx, time.Now(), wait, buffer[:size], sendReply); refusal != "" {
 			g.countResult(refusal)
 		}
 	}
 }
 
-// handleRequest returns the reason for which it starts no push, or "". The cheap checks come first.
-func (g *Gateway) handleRequest(ctx context.Context, now time.Time, datagram []byte, sendReply replySender) result {
+// handleRequest returns the reason for which it starts no push, or "". The cheap checks come first. wait is the time that
+// datagram has spent in the socket.
+func (g *Gateway) handleRequest(ctx context.Context, now time.Time, wait time.Duration, datagram []byte, sendReply replySender) result {
 	var request push.Request
 	if !request.Open(datagram, g.keys.Request) {
 		return resultInvalidRequest
@@ -64,22 +67,28 @@ func (g *Gateway) handleRequest(ctx context.Context, now time.Time, datagram []b
 		return resultExpiredRequest
 	}
 	attempt, gatewayIndex := request.Attempt, request.GatewayIndex
-	reportStatus := func(status push.Status) {
-		reply := push.Reply{Status: status, GatewayIndex: gatewayIndex, Attempt: attempt}
+	reportStatus := func(reply push.Reply) {
+		reply.GatewayIndex = gatewayIndex
 		sendReply(reply.Seal(nil, g.keys.Request))
 	}
+	probeReply := push.Reply{Status: push.StatusRefused, Echo: request.Echo}
 	if attempt == (push.AttemptID{}) {
-		reportStatus(push.StatusRefused)
+		reportStatus(probeReply)
 		return resultProbe
 	}
-	if status := g.limits.claimAttempt(now, attempt); status != 0 {
-		reportStatus(status)
+	isLate := request.IsLate(wait)
+	if status := g.limits.claimAttempt(now, attempt, isLate); status != 0 {
+		reportStatus(push.Reply{Status: status, Attempt: attempt, Echo: request.Echo})
 		return resultMerged
 	}
-	reportStatus(push.StatusPending)
+	if isLate {
+		reportStatus(probeReply)
+		return resultLate
+	}
+	reportStatus(push.Reply{Status: push.StatusPending, Attempt: attempt, Echo: request.Echo})
 	completeAttempt := func(endTime time.Time, outcome result) {
 		g.limits.completeAttempt(endTime, attempt, getStatus(outcome))
-		reportStatus(getStatus(outcome))
+		reportStatus(push.Reply{Status: getStatus(outcome), Attempt: attempt})
 	}
 	refusal := g.startPush(ctx, now, &request.Token, completeAttempt)
 	if refusal != "" {

@@ -81,11 +81,12 @@ func (p *process) sendPushRequest(core *lighthouse.Lighthouse, address netip.Add
 				}
 			})
 		}
-		sendReply(max(gateway.ResponseTime-n.now, 0), reply)
 		if n.now < gateway.ResponseTime {
+			sendReply(gateway.ResponseTime-n.now, reply)
 			reply.Status = push.StatusPending
-			sendReply(0, reply)
 		}
+		reply.Echo = request.Echo
+		sendReply(0, reply)
 	})
 	return true
 }

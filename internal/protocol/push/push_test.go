@@ -115,6 +115,18 @@ var (
 	sampleReply   = Reply{Status: StatusGone, GatewayIndex: 1, Attempt: AttemptID{2}}
 )
 
+func TestOptionalFieldsSurviveTheEncoding(t *testing.T) {
+	request, reply := sampleRequest, sampleReply
+	request.Echo, request.MaxWaitMilliseconds, reply.Echo = 7, 8, 9
+	var openedRequest Request
+	var openedReply Reply
+	sealedRequest, sealedReply := request.Seal(nil, testKeys.Request), reply.Seal(nil, testKeys.Request)
+	require.Equal(t, []int{RequestSize, ReplySize}, []int{len(sealedRequest), len(sealedReply)})
+	require.True(t, openedRequest.Open(sealedRequest, testKeys.Request) && openedReply.Open(sealedReply, testKeys.Request))
+	require.Equal(t, request, openedRequest)
+	require.Equal(t, reply, openedReply)
+}
+
 func TestUnknownOptionsAreSkipped(t *testing.T) {
 	codectest.RequireSkipsOptions(t, sampleRequest, codec.Append(nil, sampleRequest.transcode), (*Request).openPlaintext)
 	codectest.RequireSkipsOptions(t, sampleReply, codec.Append(nil, sampleReply.transcode), (*Reply).openPlaintext)

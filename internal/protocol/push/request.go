@@ -1,18 +1,24 @@
 package push
 
 import (
+	"time"
+
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 )
 
 const (
 	datagramVersion      = 2
-	requestPlaintextSize = 1 + len(AttemptID{}) + 8 + SealedTokenSize
+	requestPlaintextSize = 2*optionSize + 1 + len(AttemptID{}) + 8 + SealedTokenSize
 
-	// RequestSize is the length of a sealed Request.
+	echoOptionType    = codec.OptionBit | 1
+	maxWaitOptionType = codec.OptionBit | 2
+	optionSize        = 2 + 4
+
+	// RequestSize is the length of a sealed Request with all its optional fields.
 	RequestSize = 1 + crypt.LayerOverhead + requestPlaintextSize
-	// ReplySize is the length of a sealed Reply.
-	ReplySize = 1 + crypt.LayerOverhead + 1 + 1 + len(AttemptID{})
+	// ReplySize is the length of a sealed Reply with all its optional fields.
+	ReplySize = 1 + crypt.LayerOverhead + optionSize + 1 + 1 + len(AttemptID{})
 )
 
 // A leader has two budgets for each subscription, which each gain one push per timing.PushRefillInterval. A gateway permits their sum.
@@ -38,6 +44,16 @@ type Request struct {
 	// Time is in Unix seconds.
 	Time  int64
 	Token SealedToken
+	// Echo is copied to the immediate Reply, so that the lighthouse can measure the delay of each datagram.
+	Echo uint32
+	// MaxWaitMilliseconds is the longest wait in the gateway's socket after which this datagram may start the push. The lighthouse may
+	// ask another gateway after that. Zero means no limit.
+	MaxWaitMilliseconds uint32
+}
+
+// IsLate reports whether r must start no push after wait in the gateway's socket.
+func (r *Request) IsLate(wait time.Duration) bool {
+	return r.MaxWaitMilliseconds != 0 && wait >= time.Duration(r.MaxWaitMilliseconds)*time.Millisecond
 }
 
 func (r *Request) transcode(c *codec.Codec) {
@@ -51,13 +67,15 @@ func (r *Request) transcode(c *codec.Codec) {
 func (r *Request) Seal(destination []byte, key crypt.LayerKey) []byte {
 	var plaintext [requestPlaintextSize]byte
 	defer clear(plaintext[:])
-	encoded := codec.Append(plaintext[:0], func(c *codec.Codec) { r.transcode(c) })
+	options := codec.AppendUint32Option(codec.AppendUint32Option(plaintext[:0], echoOptionType, r.Echo), maxWaitOptionType, r.MaxWaitMilliseconds)
+	encoded := codec.Append(options, func(c *codec.Codec) { r.transcode(c) })
 	return key.Seal(append(destination, datagramVersion), crypt.Uplink, encoded)
 }
 
 // Open overwrites r and reports whether datagram is authentic and well formed.
 func (r *Request) Open(datagram []byte, key crypt.LayerKey) bool {
 	plaintext, isAuthentic := openDatagram(datagram, key, crypt.Uplink)
+	r.Echo, r.MaxWaitMilliseconds = codec.GetUint32Option(plaintext, echoOptionType), codec.GetUint32Option(plaintext, maxWaitOptionType)
 	return isAuthentic && codec.Parse(codec.SkipOptions(plaintext), func(c *codec.Codec) { r.transcode(c) })
 }
 
@@ -77,12 +95,15 @@ const (
 	StatusFailed
 )
 
-// Reply answers each Request, and is sent once more when a pending push completes.
+// Reply answers each Request, and is sent once more when a pending push completes. A Request that has waited too long to start its
+// push is answered as a probe.
 type Reply struct {
 	Status Status
 	// GatewayIndex and Attempt are those of the Request.
 	GatewayIndex uint8
 	Attempt      AttemptID
+	// Echo is that of the Request, and zero in the Reply that follows a completed push.
+	Echo uint32
 }
 
 func (r *Reply) transcode(c *codec.Codec) {
@@ -94,13 +115,14 @@ func (r *Reply) transcode(c *codec.Codec) {
 
 // Seal appends the datagram to destination.
 func (r *Reply) Seal(destination []byte, key crypt.LayerKey) []byte {
-	encoded := codec.Append(make([]byte, 0, ReplySize), func(c *codec.Codec) { r.transcode(c) })
+	encoded := codec.Append(codec.AppendUint32Option(make([]byte, 0, ReplySize), echoOptionType, r.Echo), func(c *codec.Codec) { r.transcode(c) })
 	return key.Seal(append(destination, datagramVersion), crypt.Downlink, encoded)
 }
 
 // Open overwrites r and reports whether datagram is authentic and well formed.
 func (r *Reply) Open(datagram []byte, key crypt.LayerKey) bool {
 	plaintext, isAuthentic := openDatagram(datagram, key, crypt.Downlink)
+	r.Echo = codec.GetUint32Option(plaintext, echoOptionType)
 	return isAuthentic && codec.Parse(codec.SkipOptions(plaintext), func(c *codec.Codec) { r.transcode(c) })
 }
 

@@ -33,8 +33,8 @@ const (
 	PushMemory = CallIDRetention
 	// PushPollInterval is the shortest interval between a lighthouse's requests for one push, and between its probes of a silent gateway.
 	PushPollInterval = 150 * time.Millisecond
-	// PushFailoverTimeout is the silence after which a lighthouse leaves a gateway. Three requests are then
-	// unanswered, and the next gateway can still make the call ring in time.
+	// PushFailoverTimeout is the silence after which a lighthouse leaves a gateway, and the least time that one has to read a request.
+	// Three copies are then unanswered, and the next gateway can still make the call ring in time.
 	PushFailoverTimeout = 3 * PushPollInterval
 	// PushRetryInterval is the shortest pause after a push that has failed.
 	PushRetryInterval = 500 * time.Millisecond

@@ -3,6 +3,7 @@ package push
 import (
 	"cmp"
 	"net/netip"
+	"time"
 
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -14,19 +15,13 @@ import (
 // Sender sends datagram, which is valid only during the call, without blocking. It reports whether it did.
 type Sender func(gateway netip.AddrPort, datagram []byte) bool
 
-// Gateways exchanges datagrams with the gateways, and knows which of them answer.
+// Gateways exchanges datagrams with the gateways, and knows which of them answer, and how soon.
 type Gateways struct {
 	environment node.Environment
 	send        Sender
 	view        *topology.View
-	states      []gatewayState
+	states      []*gatewayState
 	output      [protocol.RequestSize]byte
-}
-
-type gatewayState struct {
-	// silenceStart is the first request since the gateway's latest reply, or zero.
-	silenceStart clock.Time
-	probeTime    clock.Time
 }
 
 // SetSender sets the function that sends the requests.
@@ -38,30 +33,34 @@ func (g *Gateways) SetView(view *topology.View) {
 	if view.Push == nil {
 		g.states = nil
 	} else if len(g.states) != len(view.Push.Gateways) {
-		g.states = make([]gatewayState, len(view.Push.Gateways))
+		g.states = make([]*gatewayState, len(view.Push.Gateways))
+		for index := range g.states {
+			g.states[index] = &gatewayState{index: uint8(index)}
+		}
 	}
 }
 
 func (g *Gateways) isConfigured() bool { return g.send != nil && len(g.states) > 0 }
 
-// selectGateway returns the first gateway from firstIndex on that has not been silent for timing.PushFailoverTimeout.
-// It probes those that it skips.
-func (g *Gateways) selectGateway(now clock.Time, firstIndex int) (index int, isUp bool) {
-	for offset := range g.states {
-		index = (firstIndex + offset) % len(g.states)
-		gateway := &g.states[index]
-		if gateway.silenceStart == 0 || now.Sub(gateway.silenceStart) < timing.PushFailoverTimeout {
-			return index, true
-		}
-		if now >= gateway.probeTime {
-			gateway.probeTime = now.Add(timing.PushPollInterval)
-			g.sendRequest(now, &protocol.Request{GatewayIndex: uint8(index)})
-		}
-	}
-	return 0, false
+// isListed is false for nil, and for a gateway of an earlier view.
+func (g *Gateways) isListed(gateway *gatewayState) bool {
+	return gateway != nil && int(gateway.index) < len(g.states) && g.states[gateway.index] == gateway
 }
 
-// getProbeTime returns when selectGateway sends its next probe, if all gateways are down.
+// probeGateways probes those that are down or slow, because they get no requests. It reports whether any gateway is up.
+func (g *Gateways) probeGateways(now clock.Time) (isAnyUp bool) {
+	for _, gateway := range g.states {
+		isUp := gateway.isUp(now)
+		if (!isUp || gateway.queueDelay > negligibleQueueDelay) && now >= gateway.probeTime {
+			gateway.probeTime = now.Add(timing.PushPollInterval)
+			g.sendRequest(now, gateway, &protocol.Request{})
+		}
+		isAnyUp = isAnyUp || isUp
+	}
+	return isAnyUp
+}
+
+// getProbeTime returns when probeGateways sends its next probe, if all gateways are down.
 func (g *Gateways) getProbeTime() clock.Time {
 	probeTime := clock.Never
 	for _, gateway := range g.states {
@@ -70,20 +69,27 @@ func (g *Gateways) getProbeTime() clock.Time {
 	return probeTime
 }
 
-func (g *Gateways) sendRequest(now clock.Time, request *protocol.Request) {
-	gateway := &g.states[request.GatewayIndex]
-	gateway.silenceStart, request.Time = cmp.Or(gateway.silenceStart, now), g.environment.ReadWallClock().Unix()
-	if !g.send(g.view.Push.Gateways[request.GatewayIndex], request.Seal(g.output[:0], g.view.Push.RequestKey)) {
+func (g *Gateways) sendRequest(now clock.Time, gateway *gatewayState, request *protocol.Request) {
+	gateway.silenceStart = cmp.Or(gateway.silenceStart, now)
+	request.GatewayIndex, request.Time, request.Echo = gateway.index, g.environment.ReadWallClock().Unix(), max(encodeEcho(now), 1)
+	if !g.send(g.view.Push.Gateways[gateway.index], request.Seal(g.output[:0], g.view.Push.RequestKey)) {
 		g.environment.Metrics.CountDrop("no_push_gateway")
 	}
 	clear(g.output[:])
 }
 
-func (g *Gateways) openReply(datagram []byte) (reply protocol.Reply, isValid bool) {
+// encodeEcho returns now in milliseconds, modulo 2^32.
+func encodeEcho(now clock.Time) uint32 { return uint32(time.Duration(now).Milliseconds()) }
+
+func (g *Gateways) openReply(now clock.Time, datagram []byte) (reply protocol.Reply, isValid bool) {
 	if g.view.Push == nil || !reply.Open(datagram, g.view.Push.RequestKey) || int(reply.GatewayIndex) >= len(g.states) {
 		g.environment.Metrics.CountDrop("invalid_push_reply")
 		return reply, false
 	}
-	g.states[reply.GatewayIndex].silenceStart = 0
+	gateway := g.states[reply.GatewayIndex]
+	gateway.silenceStart = 0
+	if delay := time.Duration(int32(encodeEcho(now)-reply.Echo)) * time.Millisecond; reply.Echo != 0 && delay >= 0 {
+		gateway.recordDelay(now, delay)
+	}
 	return reply, true
 }

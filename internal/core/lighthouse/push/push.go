@@ -79,12 +79,12 @@ func (b *budget) chargePush(now clock.Time) {
 }
 
 type request struct {
-	cause        Cause
-	expiryTime   clock.Time
-	id           protocol.AttemptID
-	tokenID      protocol.TokenID
-	gatewayIndex int
-	startTime    clock.Time
+	cause      Cause
+	expiryTime clock.Time
+	id         protocol.AttemptID
+	tokenID    protocol.TokenID
+	startTime  clock.Time
+	assignment assignment
 	// element is in Client.backlog, or nil.
 	element *list.Element
 	// isUnread is set while the request counts in Client.window.
@@ -194,6 +194,7 @@ func (c *Client) finish(now clock.Time, t *target) {
 func (c *Client) stopRequest(t *target) {
 	c.leaveBacklog(t)
 	c.window.remove(&t.request)
+	t.request.assignment.setState(stateUnassigned)
 	c.byRequest.Delete(t.request.id)
 	t.request = request{}
 	c.timers.Set(t, max(t.urgentBudget.refillTime, t.ordinaryBudget.refillTime, t.mergeEndTime))
@@ -244,15 +245,14 @@ func (c *Client) Advance(now clock.Time) clock.Time {
 func (c *Client) start(now clock.Time, t *target, cause Cause) {
 	t.request.cause = cause
 	c.environment.Random.Fill(t.request.id[:])
-	// The first gateway is random, so that a repeated push can avoid one whose host the push service refuses.
-	t.request.gatewayIndex, t.request.startTime = int(binary.BigEndian.Uint16(t.request.id[:])), now
+	t.request.startTime, t.request.assignment = now, assignment{seed: binary.BigEndian.Uint64(t.request.id[:])}
 	c.byRequest.Set(t.request.id, t)
 	t.request.isUnread = true
 	c.window.unreadCount++
 	c.timers.Set(t, now)
 }
 
-// sendRequest repeats a request to the same gateway, which merges the copies, unless that one is silent or has failed.
+// sendRequest repeats a request to the same gateway, which merges the copies, unless that one is late, silent or has failed.
 func (c *Client) sendRequest(now clock.Time, t *target) {
 	c.leaveBacklog(t)
 	token := c.getToken(&t.id)
@@ -267,14 +267,14 @@ func (c *Client) sendRequest(now clock.Time, t *target) {
 		c.finish(now, t)
 		return
 	}
-	index, isUp := c.Gateways.selectGateway(now, t.request.gatewayIndex)
-	if !isUp {
+	assigned := &t.request.assignment
+	if !c.Gateways.updateAssignment(now, assigned, c.window.getReadRate(now)) {
 		c.enterBacklog(t)
 		return
 	}
-	t.request.gatewayIndex, t.request.tokenID = index, status.ID
-	c.timers.Set(t, now.Add(max(timing.PushPollInterval, now.Sub(t.request.startTime)/4)))
-	c.Gateways.sendRequest(now, &protocol.Request{GatewayIndex: uint8(index), Attempt: t.request.id, Token: *token})
+	t.request.tokenID = status.ID
+	c.timers.Set(t, min(now.Add(max(timing.PushPollInterval, now.Sub(t.request.startTime)/4)), assigned.getDeadline()))
+	c.Gateways.sendAssigned(now, assigned, &protocol.Request{Attempt: t.request.id, Token: *token})
 }
 
 // advanceBacklog starts with the latest requests, whose callers may still wait.
@@ -285,10 +285,8 @@ func (c *Client) advanceBacklog(now clock.Time) clock.Time {
 	if now < c.backlogTime {
 		return c.backlogTime
 	}
-	if c.Gateways.isConfigured() {
-		if _, isUp := c.Gateways.selectGateway(now, 0); !isUp {
-			return c.Gateways.getProbeTime()
-		}
+	if c.Gateways.isConfigured() && !c.Gateways.probeGateways(now) {
+		return c.Gateways.getProbeTime()
 	}
 	for range min(c.backlog.Len(), backlogBatchSize) {
 		t := c.backlog.Back().Value.(*target)
@@ -301,7 +299,7 @@ func (c *Client) advanceBacklog(now clock.Time) clock.Time {
 
 // HandleReply processes a gateway's datagram. If goneTokenID is not zero, the push service no longer knows that token of id.
 func (c *Client) HandleReply(now clock.Time, datagram []byte) (id identity.ID, goneTokenID protocol.TokenID) {
-	reply, isValid := c.Gateways.openReply(datagram)
+	reply, isValid := c.Gateways.openReply(now, datagram)
 	t := c.byRequest.Get(reply.Attempt)
 	if !isValid || t == nil {
 		return id, 0
@@ -313,11 +311,11 @@ func (c *Client) HandleReply(now clock.Time, datagram []byte) (id identity.ID, g
 		return id, 0
 	}
 	c.window.recordReply(now, &t.request)
+	isAssigned := t.request.assignment.recordReply(&reply)
 	switch reply.Status {
 	case protocol.StatusPending:
 	case protocol.StatusFailed:
-		if t.request.element == nil && t.request.gatewayIndex == int(reply.GatewayIndex) {
-			t.request.gatewayIndex++
+		if isAssigned && t.request.element == nil {
 			c.timers.Set(t, now.Add(max(timing.PushRetryInterval, now.Sub(t.request.startTime)/2)))
 		}
 	case protocol.StatusAccepted:

@@ -28,6 +28,12 @@ func (w *window) advance(now clock.Time) {
 	w.readCount, w.previousReadCount, w.periodEnd = 0, w.readCount, now-now%period+period
 }
 
+// getReadRate returns the requests that all gateways read in a second.
+func (w *window) getReadRate(now clock.Time) float64 {
+	w.advance(now)
+	return float64(max(w.readCount, w.previousReadCount)) / timing.MaxPushQueueDelay.Seconds()
+}
+
 // remove ends the wait of r, which may already have ended.
 func (w *window) remove(r *request) {
 	if r.isUnread {

@@ -1,0 +1,50 @@
+package pushgateway
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/protocol/push"
+)
+
+func TestLateRequestStartsNoPushAndStillGetsAKnownStatus(t *testing.T) {
+	f := newFixture(t)
+	request := push.Request{Attempt: push.AttemptID{1}, Time: f.now.Unix(), Token: *f.sealToken(f.service.URL), Echo: 7, MaxWaitMilliseconds: 100}
+	sendRequest := func(wait time.Duration) (replies []push.Reply) {
+		f.handleRequest(t.Context(), f.now, wait, request.Seal(nil, f.keys.Request), func(datagram []byte) {
+			replies = append(replies, push.Reply{})
+			replies[len(replies)-1].Open(datagram, f.keys.Request)
+		})
+		f.senders.Wait()
+		return replies
+	}
+	require.Equal(t, []push.Reply{{Status: push.StatusRefused, Echo: 7}}, sendRequest(100*time.Millisecond))
+	require.Empty(t, f.subscription.Messages)
+	require.Equal(t, []push.Reply{
+		{Status: push.StatusPending, Attempt: request.Attempt, Echo: 7}, {Status: push.StatusAccepted, Attempt: request.Attempt},
+	}, sendRequest(99*time.Millisecond))
+	require.Equal(t, []push.Reply{{Status: push.StatusAccepted, Attempt: request.Attempt, Echo: 7}}, sendRequest(time.Hour))
+	require.Len(t, f.subscription.Messages, 1)
+}
+
+func TestSocketReportsTheWaitOfADatagram(t *testing.T) {
+	listener, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	socket, err := NewSocket(listener)
+	require.NoError(t, err)
+	defer socket.Close()
+	const expectedWait = 10 * time.Millisecond
+	destination := socket.LocalAddr()
+	// The kernel starts to take timestamps a moment after the first socket has asked for them.
+	require.Eventually(t, func() bool {
+		if _, err := socket.WriteTo([]byte{1}, destination); err != nil {
+			return false
+		}
+		time.Sleep(expectedWait)
+		_, destination, err = socket.ReadFrom(make([]byte, 1))
+		return err == nil && destination.(timedAddress).wait >= expectedWait
+	}, time.Minute, time.Millisecond)
+}
