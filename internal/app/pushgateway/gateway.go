@@ -30,6 +30,7 @@ const (
 	resultFailed          result = "failed"
 	resultMerged          result = "merged"
 	resultLate            result = "late"
+	resultDeferred        result = "deferred"
 	resultRateLimited     result = "rate_limited"
 	resultOverload        result = "overload"
 	resultUnlistedService result = "unlisted_service"

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/protocol/push"
+	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 func TestLateRequestStartsNoPushAndStillGetsAKnownStatus(t *testing.T) {
@@ -27,6 +28,22 @@ func TestLateRequestStartsNoPushAndStillGetsAKnownStatus(t *testing.T) {
 		{Status: push.StatusPending, Attempt: request.Attempt, Echo: 7}, {Status: push.StatusAccepted, Attempt: request.Attempt},
 	}, sendRequest(99*time.Millisecond))
 	require.Equal(t, []push.Reply{{Status: push.StatusAccepted, Attempt: request.Attempt, Echo: 7}}, sendRequest(time.Hour))
+	require.Len(t, f.subscription.Messages, 1)
+}
+
+func TestRetryIsDeferredWhileTheGatewayHasAQueue(t *testing.T) {
+	f := newFixture(t)
+	f.attempt[0]++
+	request := push.Request{Attempt: f.attempt, Time: f.now.Unix(), Token: *f.sealToken(f.service.URL), IsRetry: true}
+	sendRequest := func(wait time.Duration) result {
+		defer f.senders.Wait()
+		return f.handleRequest(t.Context(), f.now, wait, request.Seal(nil, f.keys.Request), f.receiveReply)
+	}
+	require.Equal(t, resultDeferred, sendRequest(timing.MaxPushRetryWait))
+	require.Equal(t, push.StatusFailed, f.reply.Status)
+	require.Equal(t, resultMerged, sendRequest(0), "a copy that has crossed the reply starts no push")
+	f.now = f.now.Add(timing.PushRetryInterval)
+	require.Empty(t, sendRequest(timing.MaxPushRetryWait-1))
 	require.Len(t, f.subscription.Messages, 1)
 }
 

@@ -85,6 +85,11 @@ func (g *Gateway) handleRequest(ctx context.Context, now time.Time, wait time.Du
 		reportStatus(probeReply)
 		return resultLate
 	}
+	if request.IsDeferred(wait) {
+		g.limits.completeAttempt(now, attempt, push.StatusFailed)
+		reportStatus(push.Reply{Status: push.StatusFailed, Attempt: attempt, Echo: request.Echo})
+		return resultDeferred
+	}
 	reportStatus(push.Reply{Status: push.StatusPending, Attempt: attempt, Echo: request.Echo})
 	completeAttempt := func(endTime time.Time, outcome result) {
 		g.limits.completeAttempt(endTime, attempt, getStatus(outcome))

@@ -27,7 +27,7 @@
 //   - token status: the token's first 4 bytes with the lowest bit set, or zeros; gone 1
 //   - attempt ID: 16 random bytes for each push
 //   - request: version 1, Seal(gateway index 1, attempt ID, Unix time 8, sealed token) under a key that lighthouses
-//     and gateways share. The optional fields are 0x81, echo 4, and 0x82, longest wait in milliseconds 4.
+//     and gateways share. The optional fields are 0x81, echo 4; 0x82, longest wait in milliseconds 4; and 0x83, is retry 4.
 //   - reply: version 1, Seal(status 1, gateway index 1, attempt ID); 1 pending, 2 accepted, 3 gone, 4 refused, 5
 //     failed. The optional field 0x81 repeats the request's echo.
 //   - push message: mist wake under RFC 8291, 112 bytes, with Urgency: high and TTL: 120

@@ -117,7 +117,7 @@ var (
 
 func TestOptionalFieldsSurviveTheEncoding(t *testing.T) {
 	request, reply := sampleRequest, sampleReply
-	request.Echo, request.MaxWaitMilliseconds, reply.Echo = 7, 8, 9
+	request.Echo, request.MaxWaitMilliseconds, request.IsRetry, reply.Echo = 7, 8, true, 9
 	var openedRequest Request
 	var openedReply Reply
 	sealedRequest, sealedReply := request.Seal(nil, testKeys.Request), reply.Seal(nil, testKeys.Request)

@@ -5,14 +5,16 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/crypt"
+	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 const (
 	datagramVersion      = 2
-	requestPlaintextSize = 2*optionSize + 1 + len(AttemptID{}) + 8 + SealedTokenSize
+	requestPlaintextSize = 3*optionSize + 1 + len(AttemptID{}) + 8 + SealedTokenSize
 
 	echoOptionType    = codec.OptionBit | 1
 	maxWaitOptionType = codec.OptionBit | 2
+	retryOptionType   = codec.OptionBit | 3
 	optionSize        = 2 + 4
 
 	// RequestSize is the length of a sealed Request with all its optional fields.
@@ -49,11 +51,18 @@ type Request struct {
 	// MaxWaitMilliseconds is the longest wait in the gateway's socket after which this datagram may start the push. The lighthouse may
 	// ask another gateway after that. Zero means no limit.
 	MaxWaitMilliseconds uint32
+	// IsRetry is set after a failure of this push.
+	IsRetry bool
 }
 
 // IsLate reports whether r must start no push after wait in the gateway's socket.
 func (r *Request) IsLate(wait time.Duration) bool {
 	return r.MaxWaitMilliseconds != 0 && wait >= time.Duration(r.MaxWaitMilliseconds)*time.Millisecond
+}
+
+// IsDeferred reports whether r must fail after wait in the gateway's socket, so that retries use only spare capacity.
+func (r *Request) IsDeferred(wait time.Duration) bool {
+	return r.IsRetry && wait >= timing.MaxPushRetryWait
 }
 
 func (r *Request) transcode(c *codec.Codec) {
@@ -68,6 +77,11 @@ func (r *Request) Seal(destination []byte, key crypt.LayerKey) []byte {
 	var plaintext [requestPlaintextSize]byte
 	defer clear(plaintext[:])
 	options := codec.AppendUint32Option(codec.AppendUint32Option(plaintext[:0], echoOptionType, r.Echo), maxWaitOptionType, r.MaxWaitMilliseconds)
+	var isRetry [4]byte
+	if r.IsRetry {
+		isRetry[3] = 1
+	}
+	options = codec.AppendOption(options, retryOptionType, isRetry[:]) // The size of the datagram does not show the value.
 	encoded := codec.Append(options, func(c *codec.Codec) { r.transcode(c) })
 	return key.Seal(append(destination, datagramVersion), crypt.Uplink, encoded)
 }
@@ -76,6 +90,7 @@ func (r *Request) Seal(destination []byte, key crypt.LayerKey) []byte {
 func (r *Request) Open(datagram []byte, key crypt.LayerKey) bool {
 	plaintext, isAuthentic := openDatagram(datagram, key, crypt.Uplink)
 	r.Echo, r.MaxWaitMilliseconds = codec.GetUint32Option(plaintext, echoOptionType), codec.GetUint32Option(plaintext, maxWaitOptionType)
+	r.IsRetry = codec.GetUint32Option(plaintext, retryOptionType) != 0
 	return isAuthentic && codec.Parse(codec.SkipOptions(plaintext), func(c *codec.Codec) { r.transcode(c) })
 }
 

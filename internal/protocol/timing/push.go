@@ -38,6 +38,9 @@ const (
 	PushFailoverTimeout = 3 * PushPollInterval
 	// PushRetryInterval is the shortest pause after a push that has failed.
 	PushRetryInterval = 500 * time.Millisecond
+	// MaxPushRetryWait is the wait in a gateway's socket from which it defers the retries of failed pushes. The outage of one push
+	// service can therefore delay the pushes of the others by about that much.
+	MaxPushRetryWait = 50 * time.Millisecond
 	// PushRequestLifetime bounds the difference between the wall clocks of a lighthouse and a gateway, and
 	// so the time in which a recorded request can be replayed.
 	PushRequestLifetime = 5 * time.Minute

@@ -3,6 +3,7 @@ package push
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
 	protocol "github.com/vanterra/mist/internal/protocol/push"
@@ -39,11 +40,12 @@ func (a *assignment) setState(state assignmentState) {
 	}
 }
 
-func (a *assignment) getDeadline() clock.Time {
+// getPollTime returns when the request is repeated, normally after interval. A copy of one that is still in the queue would only lengthen that.
+func (a *assignment) getPollTime(now clock.Time, interval time.Duration) clock.Time {
 	if a.state != stateUnread {
-		return clock.Never
+		return now.Add(interval)
 	}
-	return a.deadline
+	return min(now.Add(max(interval, a.gateway.queueDelay)), a.deadline)
 }
 
 // recordReply reports whether reply is from the gateway that has the request.

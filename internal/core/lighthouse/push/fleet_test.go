@@ -30,6 +30,8 @@ type fleetSpec struct {
 	// maxRoundTrip is that to the farthest gateway. The others are spread evenly below it.
 	maxRoundTrip time.Duration
 	lossRate     float64
+	// failureRate is the share of the pushes whose service fails every request.
+	failureRate float64
 	// getCPUShare returns a gateway's share of a CPU at a time since the trigger.
 	getCPUShare func(gatewayIndex int, elapsed time.Duration) float64
 }
@@ -98,7 +100,7 @@ func (f *fleet) advance() {
 	for groupIndex, group := range f.groups {
 		group.Advance(group.now)
 		for _, request := range group.unanswered {
-			if _, isKnown := f.requestTimes[request.Attempt]; !isKnown && request.Attempt != (protocol.AttemptID{}) {
+			if _, isKnown := f.requestTimes[request.Attempt]; !isKnown && request.Attempt != (protocol.AttemptID{}) && !f.isFailing(&request) {
 				f.requestTimes[request.Attempt] = f.elapsed
 			}
 			f.transmit(groupIndex, request.GatewayIndex, func() {
@@ -134,6 +136,10 @@ func (f *fleet) transmit(groupIndex int, gatewayIndex uint8, deliver func()) {
 	}
 }
 
+func (f *fleet) isFailing(request *protocol.Request) bool {
+	return float64(request.Attempt[len(request.Attempt)-1]) < 256*f.failureRate
+}
+
 func (f *fleet) readDatagram(gateway *modelGateway, datagram *modelDatagram) (cost time.Duration) {
 	request, group := &datagram.request, f.groups[datagram.groupIndex]
 	reply := protocol.Reply{Status: protocol.StatusAccepted, GatewayIndex: request.GatewayIndex, Attempt: request.Attempt, Echo: request.Echo}
@@ -141,6 +147,10 @@ func (f *fleet) readDatagram(gateway *modelGateway, datagram *modelDatagram) (co
 	case gateway.attempts[request.Attempt]:
 	case request.Attempt == protocol.AttemptID{} || request.IsLate(f.elapsed-datagram.arrivalTime):
 		reply.Status, reply.Attempt = protocol.StatusRefused, protocol.AttemptID{}
+	case request.IsDeferred(f.elapsed - datagram.arrivalTime):
+		reply.Status = protocol.StatusFailed
+	case f.isFailing(request):
+		reply.Status, cost = protocol.StatusFailed, modelPushCost
 	default:
 		gateway.attempts[request.Attempt], cost = true, modelPushCost
 		if _, isSent := f.waits[request.Attempt]; isSent {
@@ -182,13 +192,13 @@ func TestSlowGatewaysDelayFewPushes(t *testing.T) {
 	}
 	getTenth := func(index int, _ time.Duration) float64 { return min(0.1+float64(index/5), 1) }
 	for name, spec := range map[string]fleetSpec{
-		"none of 12 at a high load":   {8, 12, 0.85, 300 * millisecond, 0, starve(0)},
-		"1 of 2 starves":              {1, 2, 0.4, 2 * millisecond, 0, starve(1)},
-		"1 of 2 starves, with loss":   {6, 2, 0.4, 100 * millisecond, 0.002, starve(1)},
-		"8 of 12 starve":              {8, 12, 0.25, 150 * millisecond, 0, starve(8)},
-		"5 of 12 have a tenth":        {8, 12, 0.45, 60 * millisecond, 0, getTenth},
-		"5 of 12 stall for 500 ms":    {8, 12, 0.45, 300 * millisecond, 0, newStall(5, 200*millisecond, 700*millisecond)},
-		"1 of 2 stops for 2 s of 4 s": {6, 2, 0.4, 300 * millisecond, 0, newStall(1, 2*time.Second, 4*time.Second)},
+		"none of 12 at a high load":   {8, 12, 0.85, 300 * millisecond, 0, 0, starve(0)},
+		"1 of 2 starves":              {1, 2, 0.4, 2 * millisecond, 0, 0, starve(1)},
+		"1 of 2 starves, with loss":   {6, 2, 0.4, 100 * millisecond, 0.002, 0, starve(1)},
+		"8 of 12 starve":              {8, 12, 0.25, 150 * millisecond, 0, 0, starve(8)},
+		"5 of 12 have a tenth":        {8, 12, 0.45, 60 * millisecond, 0, 0, getTenth},
+		"5 of 12 stall for 500 ms":    {8, 12, 0.45, 300 * millisecond, 0, 0, newStall(5, 200*millisecond, 700*millisecond)},
+		"1 of 2 stops for 2 s of 4 s": {6, 2, 0.4, 300 * millisecond, 0, 0, newStall(1, 2*time.Second, 4*time.Second)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -203,7 +213,7 @@ func TestSlowGatewaysDelayFewPushes(t *testing.T) {
 
 func TestOnlyGatewayServesDespiteLongStalls(t *testing.T) {
 	t.Parallel()
-	f := runFleet(t, fleetSpec{2, 1, 0.05, 60 * time.Millisecond, 0, newStall(1, 100*time.Millisecond, 900*time.Millisecond)})
+	f := runFleet(t, fleetSpec{2, 1, 0.05, 60 * time.Millisecond, 0, 0, newStall(1, 100*time.Millisecond, 900*time.Millisecond)})
 	require.Zero(t, f.duplicateCount)
 	require.Less(t, f.getWait(fleetTriggerTime+time.Second, 0.99), 2*time.Second)
 }
@@ -211,9 +221,27 @@ func TestOnlyGatewayServesDespiteLongStalls(t *testing.T) {
 func TestOverloadBesideSlowGatewaysKeepsTheOthersBusy(t *testing.T) {
 	t.Parallel()
 	const fastCount = 3
-	f := runFleet(t, fleetSpec{4, fastCount + 2, 1.5, 150 * time.Millisecond, 0, newStall(2, 10*time.Millisecond, 200*time.Millisecond)})
+	f := runFleet(t, fleetSpec{4, fastCount + 2, 1.5, 150 * time.Millisecond, 0, 0, newStall(2, 10*time.Millisecond, 200*time.Millisecond)})
 	require.Positive(t, f.refusalCount)
 	require.Greater(t, len(f.waits), fastCount*int(fleetDuration/modelPushCost))
 	require.Less(t, f.duplicateCount, len(f.waits)/1000)
 	require.Less(t, f.getWait(fleetTriggerTime+time.Second, 0.95), timing.MaxPushQueueDelay*3/2)
+}
+
+func TestFailingServiceDelaysNoOtherAndCausesNoRefusal(t *testing.T) {
+	t.Parallel()
+	f := runFleet(t, fleetSpec{4, 4, 0.6, 100 * time.Millisecond, 0, 0.5, newStall(0, 0, 1)})
+	require.Zero(t, f.refusalCount)
+	require.Less(t, f.getWait(0, 0.99), 3*timing.MaxPushRetryWait)
+}
+
+func TestFirstPushOfAnotherAttemptIsNoRetry(t *testing.T) {
+	f := newFixture(t, protocol.StatusFailed)
+	var flags []bool
+	for _, cause := range []Cause{CauseSuspended, CauseRepeated, CauseSuspended} {
+		f.Request(f.now, newID(1), cause, true)
+		f.run(time.Millisecond)
+		flags = append(flags, f.requests[len(f.requests)-1].IsRetry)
+	}
+	require.Equal(t, []bool{false, true, false}, flags)
 }

@@ -89,6 +89,8 @@ type request struct {
 	element *list.Element
 	// isUnread is set while the request counts in Client.window.
 	isUnread bool
+	// isRetry is set from a failure until another attempt's first push joins the request.
+	isRetry bool
 }
 
 // Client has at most one push in progress for each identity.
@@ -125,6 +127,7 @@ func (c *Client) Request(now clock.Time, id *identity.ID, cause Cause, isUrgent 
 	}
 	switch budgetTime := selected.getPermitTime(burstSize); {
 	case t.isRequested():
+		t.request.isRetry = t.request.isRetry && cause == CauseRepeated
 		if isUrgent && t.request.element == nil {
 			// The backoff of an earlier push must not delay a caller who waits now.
 			t.request.startTime = now
@@ -273,8 +276,8 @@ func (c *Client) sendRequest(now clock.Time, t *target) {
 		return
 	}
 	t.request.tokenID = status.ID
-	c.timers.Set(t, min(now.Add(max(timing.PushPollInterval, now.Sub(t.request.startTime)/4)), assigned.getDeadline()))
-	c.Gateways.sendAssigned(now, assigned, &protocol.Request{Attempt: t.request.id, Token: *token})
+	c.timers.Set(t, assigned.getPollTime(now, max(timing.PushPollInterval, now.Sub(t.request.startTime)/4)))
+	c.Gateways.sendAssigned(now, assigned, &protocol.Request{Attempt: t.request.id, Token: *token, IsRetry: t.request.isRetry})
 }
 
 // advanceBacklog starts with the latest requests, whose callers may still wait.
@@ -316,6 +319,7 @@ func (c *Client) HandleReply(now clock.Time, datagram []byte) (id identity.ID, g
 	case protocol.StatusPending:
 	case protocol.StatusFailed:
 		if isAssigned && t.request.element == nil {
+			t.request.isRetry = true
 			c.timers.Set(t, now.Add(max(timing.PushRetryInterval, now.Sub(t.request.startTime)/2)))
 		}
 	case protocol.StatusAccepted:
