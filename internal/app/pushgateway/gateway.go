@@ -51,6 +51,7 @@ type Gateway struct {
 	// serviceSenders has a sender for each of services.
 	serviceSenders []*sender
 	limits         *limits
+	secrets        secretCache
 	logger         *slog.Logger
 	senders        sync.WaitGroup
 }

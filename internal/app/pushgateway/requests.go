@@ -2,6 +2,7 @@ package pushgateway
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"net"
 	"runtime"
@@ -30,7 +31,7 @@ func (g *Gateway) Serve(ctx context.Context, socket net.PacketConn) error {
 	readers, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	g.logger.Info("push gateway started")
-	// Opening a token takes a public-key operation, so each CPU reads requests.
+	// A push takes public-key operations, so each CPU reads requests.
 	for range runtime.NumCPU() {
 		readers.Go(func() error { return g.readRequests(ctx, socket) })
 	}
@@ -104,8 +105,14 @@ func (g *Gateway) handleRequest(ctx context.Context, now time.Time, wait time.Du
 
 // startPush returns the reason for which it starts no push, or "" if it will call completeAttempt.
 func (g *Gateway) startPush(ctx context.Context, now time.Time, token *push.SealedToken, completeAttempt func(time.Time, result)) result {
-	subscription, isOpened := token.Open(g.keys.Token)
-	if !isOpened {
+	digest := tokenDigest(sha256.Sum256(token[:]))
+	secrets, isCached := g.secrets.getSecrets(now, digest)
+	hasKey := isCached
+	if !isCached {
+		secrets.tokenKey, hasKey = token.DeriveKey(g.keys.Token)
+	}
+	subscription, isOpened := token.OpenWithKey(secrets.tokenKey)
+	if !hasKey || !isOpened {
 		return resultInvalidToken
 	}
 	serviceIndex, err := subscription.FindService(g.services)
@@ -115,6 +122,13 @@ func (g *Gateway) startPush(ctx context.Context, now time.Time, token *push.Seal
 	// A request that is not sent must not be charged to the endpoint's rate limit.
 	if g.serviceSenders[serviceIndex].isBackingOff(now, subscription.Endpoint) {
 		return resultThrottled
+	}
+	// The reader does this work, so that a lack of CPU time shows as a wait in the socket.
+	if !isCached {
+		if secrets.message, err = newMessageSecret(&subscription); err != nil {
+			return resultInvalidToken
+		}
+		g.secrets.addSecrets(digest, secrets)
 	}
 	if !g.inFlight[serviceIndex].TryAcquire(1) {
 		return resultOverload
@@ -127,7 +141,7 @@ func (g *Gateway) startPush(ctx context.Context, now time.Time, token *push.Seal
 	g.senders.Go(func() {
 		defer g.inFlight[serviceIndex].Release(1)
 		erasure.ClearStack[senderFrame]()
-		outcome := g.serviceSenders[serviceIndex].sendMessage(ctx, &subscription)
+		outcome := g.serviceSenders[serviceIndex].sendMessage(ctx, subscription.Endpoint, &secrets.message)
 		g.countResult(outcome)
 		endTime := now.Add(time.Since(startTime))
 		if outcome == resultFailed || outcome == resultThrottled {

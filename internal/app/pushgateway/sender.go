@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/core/logging"
-	"github.com/vanterra/mist/internal/protocol/push"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
@@ -63,13 +62,13 @@ func newSender(service string, vapidKey *ecdh.PrivateKey, contact string, logger
 
 // sendMessage returns resultAccepted, resultGone, resultRejected, resultThrottled or resultFailed. Only after
 // the last two can a later request succeed.
-func (s *sender) sendMessage(ctx context.Context, subscription *push.Subscription) result {
-	if s.isBackingOff(time.Now(), subscription.Endpoint) {
+func (s *sender) sendMessage(ctx context.Context, endpoint string, secret *messageSecret) result {
+	if s.isBackingOff(time.Now(), endpoint) {
 		return resultThrottled
 	}
 	ctx, cancel := context.WithTimeout(ctx, timing.PushServiceTimeout)
 	defer cancel()
-	request, err := s.buildRequest(withDialCancellation(ctx), subscription)
+	request, err := s.buildRequest(withDialCancellation(ctx), endpoint, secret)
 	if err != nil {
 		s.logger.Warn("cannot build a push message", logging.KeyCause, s.service, "error", err) // The logger reduces err to a code.
 		return resultRejected
@@ -87,7 +86,7 @@ func (s *sender) sendMessage(ctx context.Context, subscription *push.Subscriptio
 	outcome := classifyStatus(response.StatusCode)
 	if outcome == resultThrottled || outcome == resultFailed {
 		now := time.Now()
-		s.startBackoff(now, subscription.Endpoint, getBackoff(now, response))
+		s.startBackoff(now, endpoint, getBackoff(now, response))
 	}
 	if outcome != resultAccepted && outcome != resultGone {
 		s.logger.Warn("a push service refused a message", logging.KeyCause, s.service, "status", response.StatusCode)
@@ -95,12 +94,12 @@ func (s *sender) sendMessage(ctx context.Context, subscription *push.Subscriptio
 	return outcome
 }
 
-func (s *sender) buildRequest(ctx context.Context, subscription *push.Subscription) (*http.Request, error) {
-	body, err := encryptMessage(subscription, []byte(Payload))
+func (s *sender) buildRequest(ctx context.Context, endpoint string, secret *messageSecret) (*http.Request, error) {
+	body, err := secret.encryptMessage([]byte(Payload))
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, subscription.Endpoint, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, endpoint, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}

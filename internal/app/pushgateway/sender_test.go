@@ -94,7 +94,9 @@ func TestEncryptionMatchesTheExampleOfRFC8291(t *testing.T) {
 	require.NoError(t, err)
 	senderKey, err := ecdh.P256().NewPrivateKey(decode("yfWPiYE-n46HLnH0KqZOF1fJJU3MYrct3AELtAQ-oRw"))
 	require.NoError(t, err)
-	body, err := sealRecord(subscription, senderKey, decode("DGv6ra1nlYgDCS1FRnbzlw"), []byte("When I grow up, I want to be a watermelon"))
+	secret, err := deriveMessageSecret(subscription, senderKey)
+	require.NoError(t, err)
+	body, err := secret.sealRecord(decode("DGv6ra1nlYgDCS1FRnbzlw"), []byte("When I grow up, I want to be a watermelon"))
 	require.NoError(t, err)
 	require.Equal(t, decode("DGv6ra1nlYgDCS1FRnbzlwAAEABBBP4z9KsN6nGRTbVYI_c7VJSPQTBtkgcy27mlmlMoZIIgDll6e3vCYLocInmYWAmS6TlzAC8wEqKK6PBru3jl7A_"+
 		"yl95bQpu6cVPTpK4Mqgkf1CXztLVBSt2Ks3oZwbuwXPXLWyouBWLVWGNWQexSgSxsj_Qulcy4a-fN"), body)
@@ -126,14 +128,14 @@ func TestEachStatusHasItsResultAndBackoff(t *testing.T) {
 					}
 				})
 				subscription := newSubscription("http://push.example.org/1")
-				require.Equal(t, test.expected, s.sendMessage(t.Context(), subscription))
-				require.Equal(t, resultAccepted, s.sendMessage(t.Context(), newSubscription("http://push.example.org/2")))
+				require.Equal(t, test.expected, s.sendMessage(t.Context(), subscription.Endpoint, new(messageSecret)))
+				require.Equal(t, resultAccepted, s.sendMessage(t.Context(), "http://push.example.org/2", new(messageSecret)))
 				if test.backoff > 0 {
 					time.Sleep(test.backoff - time.Millisecond)
-					require.Equal(t, resultThrottled, s.sendMessage(t.Context(), subscription))
+					require.Equal(t, resultThrottled, s.sendMessage(t.Context(), subscription.Endpoint, new(messageSecret)))
 					time.Sleep(time.Millisecond)
 				}
-				require.Equal(t, resultAccepted, s.sendMessage(t.Context(), subscription))
+				require.Equal(t, resultAccepted, s.sendMessage(t.Context(), subscription.Endpoint, new(messageSecret)))
 				require.EqualValues(t, 3, requestCount.Load())
 			})
 		})
@@ -148,13 +150,13 @@ func TestSilentlyDroppedConnectionsCostOneRequest(t *testing.T) {
 				subscription := newSubscription("http://push.example.org/1")
 				var requests sync.WaitGroup
 				for range 4 { // HTTP/1.1 opens a connection for each.
-					requests.Go(func() { s.sendMessage(t.Context(), subscription) })
+					requests.Go(func() { s.sendMessage(t.Context(), subscription.Endpoint, new(messageSecret)) })
 				}
 				requests.Wait()
 				network.generation.Add(1)
-				require.Equal(t, resultFailed, s.sendMessage(t.Context(), subscription))
+				require.Equal(t, resultFailed, s.sendMessage(t.Context(), subscription.Endpoint, new(messageSecret)))
 				synctest.Wait()
-				require.Equal(t, resultAccepted, s.sendMessage(t.Context(), subscription))
+				require.Equal(t, resultAccepted, s.sendMessage(t.Context(), subscription.Endpoint, new(messageSecret)))
 			})
 		})
 	}
@@ -164,10 +166,10 @@ func TestIdleConnectionIsReplacedBeforeTheNextPush(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, network := startPipeService(t, true, func(http.ResponseWriter, *http.Request) {})
 		subscription := newSubscription("http://push.example.org/1")
-		require.Equal(t, resultAccepted, s.sendMessage(t.Context(), subscription))
+		require.Equal(t, resultAccepted, s.sendMessage(t.Context(), subscription.Endpoint, new(messageSecret)))
 		network.generation.Add(1)
 		time.Sleep(timing.PushServiceTimeout + time.Millisecond)
-		require.Equal(t, resultAccepted, s.sendMessage(t.Context(), subscription))
+		require.Equal(t, resultAccepted, s.sendMessage(t.Context(), subscription.Endpoint, new(messageSecret)))
 	})
 }
 
@@ -182,7 +184,7 @@ func TestTokenIsValidAndReusedAndNothingIsCached(t *testing.T) {
 		})
 		tokens := map[string]bool{}
 		for hour := range 48 {
-			require.Equal(t, resultAccepted, s.sendMessage(t.Context(), newSubscription("http://Push.Example.org/"+strconv.Itoa(hour))))
+			require.Equal(t, resultAccepted, s.sendMessage(t.Context(), "http://Push.Example.org/"+strconv.Itoa(hour), new(messageSecret)))
 			header := <-headers
 			require.Equal(t, "no", header.Get("Cache"))
 			tokens[header.Get("Authorization")] = true
@@ -236,7 +238,7 @@ func TestBurstOfPushesStartsFewHandshakes(t *testing.T) {
 				startTime := time.Now()
 				for range pushCount {
 					requests.Go(func() {
-						assert.Equal(t, resultAccepted, s.sendMessage(t.Context(), newSubscription("http://push.example.org/1")))
+						assert.Equal(t, resultAccepted, s.sendMessage(t.Context(), "http://push.example.org/1", new(messageSecret)))
 					})
 				}
 				requests.Wait()

@@ -31,31 +31,48 @@ const (
 	maxVAPIDTokens = 1024
 )
 
-// encryptMessage returns the body that carries plaintext to subscription (RFC 8291).
-func encryptMessage(subscription *push.Subscription, plaintext []byte) ([]byte, error) {
-	senderKey, err := ecdh.P256().GenerateKey(rand.Reader)
-	if err != nil {
-		return nil, err
-	}
-	salt := make([]byte, saltSize)
-	_, _ = rand.Read(salt) // It never fails.
-	return sealRecord(subscription, senderKey, salt, plaintext)
+// messageSecret is the result of the key exchange of RFC 8291 with one subscription.
+type messageSecret struct {
+	senderPublicKey [len(push.Subscription{}.PublicKey)]byte
+	// inputKey is the IKM of section 3.3. Each message derives its own key and nonce from it and a new salt.
+	inputKey [sha256.Size]byte
 }
 
-func sealRecord(subscription *push.Subscription, senderKey *ecdh.PrivateKey, salt, plaintext []byte) ([]byte, error) {
-	const lastRecordDelimiter = 2
+func newMessageSecret(subscription *push.Subscription) (messageSecret, error) {
+	senderKey, err := ecdh.P256().GenerateKey(rand.Reader)
+	if err != nil {
+		return messageSecret{}, err
+	}
+	return deriveMessageSecret(subscription, senderKey)
+}
+
+func deriveMessageSecret(subscription *push.Subscription, senderKey *ecdh.PrivateKey) (secret messageSecret, _ error) {
 	receiverKey, err := ecdh.P256().NewPublicKey(subscription.PublicKey[:])
 	if err != nil {
-		return nil, err
+		return secret, err
 	}
 	sharedSecret, err := senderKey.ECDH(receiverKey)
 	if err != nil {
-		return nil, err
+		return secret, err
 	}
-	senderPublicKey := senderKey.PublicKey().Bytes()
-	secret, secretErr := hkdf.Key(sha256.New, sharedSecret, subscription.AuthSecret[:], "WebPush: info\x00"+string(subscription.PublicKey[:])+string(senderPublicKey), 32)
-	key, keyErr := hkdf.Key(sha256.New, secret, salt, "Content-Encoding: aes128gcm\x00", 16)
-	nonce, nonceErr := hkdf.Key(sha256.New, secret, salt, "Content-Encoding: nonce\x00", 12)
+	copy(secret.senderPublicKey[:], senderKey.PublicKey().Bytes())
+	inputKey, err := hkdf.Key(sha256.New, sharedSecret, subscription.AuthSecret[:], "WebPush: info\x00"+string(subscription.PublicKey[:])+string(secret.senderPublicKey[:]), sha256.Size)
+	copy(secret.inputKey[:], inputKey)
+	return secret, err
+}
+
+// encryptMessage returns the body that carries plaintext (RFC 8291).
+func (s *messageSecret) encryptMessage(plaintext []byte) ([]byte, error) {
+	salt := make([]byte, saltSize)
+	_, _ = rand.Read(salt) // It never fails.
+	return s.sealRecord(salt, plaintext)
+}
+
+func (s *messageSecret) sealRecord(salt, plaintext []byte) ([]byte, error) {
+	const lastRecordDelimiter = 2
+	extracted, secretErr := hkdf.Extract(sha256.New, s.inputKey[:], salt)
+	key, keyErr := hkdf.Expand(sha256.New, extracted, "Content-Encoding: aes128gcm\x00", 16)
+	nonce, nonceErr := hkdf.Expand(sha256.New, extracted, "Content-Encoding: nonce\x00", 12)
 	block, blockErr := aes.NewCipher(key)
 	if err := errors.Join(secretErr, keyErr, nonceErr, blockErr); err != nil {
 		return nil, err
@@ -64,7 +81,7 @@ func sealRecord(subscription *push.Subscription, senderKey *ecdh.PrivateKey, sal
 	if err != nil {
 		return nil, err
 	}
-	header := slices.Concat(salt, binary.BigEndian.AppendUint32(nil, recordSize), []byte{byte(len(senderPublicKey))}, senderPublicKey)
+	header := slices.Concat(salt, binary.BigEndian.AppendUint32(nil, recordSize), []byte{byte(len(s.senderPublicKey))}, s.senderPublicKey[:])
 	return aead.Seal(header, nonce, slices.Concat(plaintext, []byte{lastRecordDelimiter}), nil), nil
 }
 

@@ -88,10 +88,20 @@ func SealToken(directory *topology.PushDirectory, subscription Subscription, ran
 
 // Open returns the subscription, which the caller must validate.
 func (t *SealedToken) Open(privateKey *crypt.PrivateKey) (subscription Subscription, ok bool) {
-	key, ok := privateKey.Decapsulate(crypt.Encapsulation(t[:]), tokenLabel)
+	key, ok := t.DeriveKey(privateKey)
 	if !ok {
 		return subscription, false
 	}
+	return t.OpenWithKey(key)
+}
+
+// DeriveKey is the public-key operation of Open. Its result opens only t.
+func (t *SealedToken) DeriveKey(privateKey *crypt.PrivateKey) (crypt.LayerKey, bool) {
+	return privateKey.Decapsulate(crypt.Encapsulation(t[:]), tokenLabel)
+}
+
+// OpenWithKey is Open with the result of DeriveKey.
+func (t *SealedToken) OpenWithKey(key crypt.LayerKey) (subscription Subscription, ok bool) {
 	tokenSize := SealedTokenSize
 	if [SealedTokenSize - ShortTokenSize]byte(t[ShortTokenSize:]) == [SealedTokenSize - ShortTokenSize]byte{} {
 		tokenSize = ShortTokenSize

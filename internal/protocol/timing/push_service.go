@@ -15,6 +15,9 @@ const (
 	DefaultPushBackoff = 5 * time.Second
 	// MaxPushBackoff bounds Retry-After, and with it how long a gateway's memory shows that an endpoint was used.
 	MaxPushBackoff = time.Hour
+	// PushSecretLifetime is the least time for which a gateway reuses the key exchanges of a push, and half of the longest. It
+	// covers the first three repetitions.
+	PushSecretLifetime = 15 * time.Second
 	// VAPIDTokenLifetime is half of the 24 hours that RFC 8292 allows. A token is reused for half of it, which
 	// tolerates a clock error of 6 hours, and exceeds the hour between tokens that Apple requires.
 	VAPIDTokenLifetime = 12 * time.Hour

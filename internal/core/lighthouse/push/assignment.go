@@ -9,6 +9,9 @@ import (
 	protocol "github.com/vanterra/mist/internal/protocol/push"
 )
 
+// preferenceFactor exceeds the differences that chance causes between the costs of equal gateways.
+const preferenceFactor = 4
+
 type assignmentState uint8
 
 const (
@@ -27,7 +30,9 @@ type assignment struct {
 	state               assignmentState
 	gateway             *gatewayState
 	startTime, deadline clock.Time
-	// seed is random, and breaks ties. A repeated push can so avoid a gateway whose host the push service refuses.
+	// preferred may be nil. It is selected unless another gateway is cheaper by preferenceFactor.
+	preferred *gatewayState
+	// seed is random, and breaks ties. The next push can so avoid a gateway whose host the push service refuses.
 	seed uint64
 }
 
@@ -103,7 +108,11 @@ func (g *Gateways) selectGateway(now clock.Time, a *assignment, excluded *gatewa
 		if gateway == excluded || !gateway.isUp(now) {
 			continue
 		}
-		if cost := gateway.getCost(now, bestDelay, readRate/float64(upCount), a.drawJitter()); cost < bestCost {
+		cost := gateway.getCost(now, bestDelay, readRate/float64(upCount), a.drawJitter())
+		if gateway == a.preferred {
+			cost /= preferenceFactor
+		}
+		if cost < bestCost {
 			selected, bestCost = gateway, cost
 		}
 	}

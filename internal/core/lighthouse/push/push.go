@@ -58,6 +58,8 @@ type target struct {
 	mergeEndTime clock.Time
 	// request is repeated until a gateway reports a result, and is then zero.
 	request request
+	// acceptingGateway has had the latest push accepted, and so can repeat it without a public-key operation. Cancel clears it.
+	acceptingGateway *gatewayState
 	// cancelledID and cancelledTokenID are those of the latest request that Cancel has ended. Its result may still arrive.
 	cancelledID      protocol.AttemptID
 	cancelledTokenID protocol.TokenID
@@ -163,7 +165,7 @@ func (c *Client) Cancel(now clock.Time, id *identity.ID) {
 	}
 	cancelled := t.request
 	c.stopRequest(t)
-	t.mergeEndTime = 0
+	t.mergeEndTime, t.acceptingGateway = 0, nil
 	if cancelled.tokenID != 0 { // A gateway has been asked, and may yet report that the token is gone.
 		c.byRequest.Delete(t.cancelledID)
 		t.cancelledID, t.cancelledTokenID = cancelled.id, cancelled.tokenID
@@ -249,6 +251,10 @@ func (c *Client) start(now clock.Time, t *target, cause Cause) {
 	t.request.cause = cause
 	c.environment.Random.Fill(t.request.id[:])
 	t.request.startTime, t.request.assignment = now, assignment{seed: binary.BigEndian.Uint64(t.request.id[:])}
+	if cause == CauseRepeated {
+		t.request.assignment.preferred = t.acceptingGateway
+	}
+	t.acceptingGateway = nil
 	c.byRequest.Set(t.request.id, t)
 	t.request.isUnread = true
 	c.window.unreadCount++
@@ -324,6 +330,7 @@ func (c *Client) HandleReply(now clock.Time, datagram []byte) (id identity.ID, g
 		}
 	case protocol.StatusAccepted:
 		c.environment.Metrics.Events.Get(string(t.request.cause)).Inc()
+		t.acceptingGateway = c.Gateways.states[reply.GatewayIndex]
 		t.mergeEndTime = timer.RoundUp(t.request.startTime.Add(timing.PushMergeTime))
 		c.finish(now, t)
 	case protocol.StatusGone:
