@@ -1,8 +1,6 @@
 package phone
 
 import (
-	"crypto/subtle"
-
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -278,6 +276,10 @@ func (p *Phone) HandlePacket(now clock.Time, source []byte) {
 	if !packet.Parse(source) {
 		return
 	}
+	if p.isDeparting() {
+		p.handleDeparturePacket(&packet)
+		return
+	}
 	if packet.AnswersProbe() {
 		p.visit.handleOutageProbeReply(now, &packet)
 	}
@@ -290,13 +292,13 @@ func (p *Phone) HandlePacket(now clock.Time, source []byte) {
 			p.visit.handleDataPacket(now, index, &packet)
 		case packet.Kind == access.PacketProbeReply:
 			p.visit.mapping.handleReply(now, p.visit.estimate.roundTrip, packet.Port)
-		case packet.Kind == access.PacketReset && subtle.ConstantTimeCompare(packet.ResetToken[:], a.resetToken[:]) == 1:
+		case a.isResetBy(&packet):
 			p.visit.replaceAttachment(now, index)
 			// A portal forgets an attachment after a long silence of the phone, which affects both.
 			p.visit.probeAttachment(now, 1-index)
 		}
 	}
-	if p.registration.state != StateOffline {
+	if p.registration.state != StateOffline && !p.isDeparting() {
 		p.visit.requestLateGrants(now)
 		p.registration.advance(now)
 	}

@@ -75,7 +75,7 @@ func (c *call) handleRepeatedInvite(now clock.Time, via path, delivery *signalin
 	if c.hasClaim() && b.fragment.count == uint8(len(c.attempt.Invite.parts)) {
 		c.attempt.Invite.addFragment(now, via, delivery, b)
 		if c.state == stateClaiming {
-			c.deadline = c.attempt.Invite.getClaimDeadline()
+			c.deadline = c.attempt.Invite.getClaimDeadline(c.phone.visit.estimate.roundTrip)
 		}
 	}
 	switch {

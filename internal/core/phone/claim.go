@@ -1,6 +1,8 @@
 package phone
 
 import (
+	"time"
+
 	"github.com/vanterra/mist/internal/core/phone/incoming"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
@@ -25,7 +27,7 @@ func (t *callTable) startClaim(now clock.Time, attempt *incomingAttempt, isGrant
 	attempt.LocalID = c.id
 	c.attempt, c.finalKind, c.isRejectedBeforeRing, c.isSuppressed = attempt, recordGone, true, t.phone.host.config.DeferRinging
 	t.insertCall(now, c)
-	c.enterState(stateClaiming, invite.getClaimDeadline())
+	c.enterState(stateClaiming, invite.getClaimDeadline(t.phone.visit.estimate.roundTrip))
 	if !isGranted {
 		c.responseTime = now // The other portal may deliver the invite too.
 		c.transmit(now)
@@ -52,8 +54,9 @@ func (c *call) rerouteRinging(now clock.Time, index int) {
 	c.sendMessage(now, path{attachmentIndex: 1 - index, flags: wire.FlagRetransmission}, record{kind: recordRinging})
 }
 
-func (i *incomingInvite) getClaimDeadline() clock.Time {
-	return min(i.getExpiryTime(), i.arrivalTime.Add(timing.ClaimTimeout))
+// getClaimDeadline returns when no grant can follow the latest delivery any more, on an access link with roundTrip.
+func (i *incomingInvite) getClaimDeadline(roundTrip time.Duration) clock.Time {
+	return min(i.getExpiryTime(), i.arrivalTime.Add(min(timing.MaxGrantDelay+roundTrip, timing.ClaimTimeout)))
 }
 
 // sendClaim sends the claim with RINGING, which the leader forwards after the commit.

@@ -11,6 +11,7 @@ func (p *Phone) Logout(now clock.Time) error {
 	if p.registration.state == StateOffline {
 		return ErrNotRegistered
 	}
+	p.cancelDeparture(now, p.visit.region)
 	p.EndCalls(now, ReasonLoggedOut)
 	if !p.registration.expectsCalls() || !p.isAwaitingPeer() {
 		p.startLogoutRequest(now)

@@ -109,8 +109,19 @@ func (v *portalConnections) advanceRepair(now clock.Time, index int) {
 		v.rerouteFrames(now, index)
 	}
 	if a.session.IsAcknowledgmentDue && now >= a.acknowledgmentTime {
-		v.sendEmpty(now, index, v.estimate.recent.getRepairPolicy())
+		v.sendEmpty(now, index, v.getAcknowledgmentPolicy(now))
 	}
+}
+
+// getAcknowledgmentPolicy returns the zero policy unless the phone expects further frames. A portal holds a policy for
+// timing.RepairPolicyLifetime, and would show the last frame of a wake for that much longer.
+func (v *portalConnections) getAcknowledgmentPolicy(now clock.Time) access.RepairPolicy {
+	p, policy := v.phone, v.estimate.recent.getRepairPolicy()
+	followsLogin := now.Sub(p.registration.login.startTime) < timing.WakeInviteWait
+	if policy.IsThin || followsLogin || p.GetCallCount() > 0 || len(p.calls.incoming.ListUndecided()) > 0 {
+		return policy
+	}
+	return access.RepairPolicy{}
 }
 
 // rerouteFrames treats the portal at index like one without a relay, so that its unacknowledged frames are sent through the other.
@@ -135,7 +146,7 @@ func (v *portalConnections) handleDataPacket(now clock.Time, index int, packet *
 	first, second := access.SplitPair(incoming.Message)
 	second, id := slices.Clone(second), a.session.ID // The layers of the first message reuse the buffer.
 	v.handleMessage(now, index, &incoming, first)
-	if second != nil && a.session.ID == id {
+	if second != nil && a.session.ID == id && !v.phone.isDeparting() {
 		v.handleMessage(now, index, &incoming, second)
 	}
 }

@@ -78,7 +78,7 @@ func (c *call) handleClaimRecord(now clock.Time, isOwnClaim bool) {
 	case !isOwnClaim || c.isSuppressed:
 		c.abandonClaim(now)
 	case c.phone.registration.state == StateSuspending && !c.isAskingCaller && c.phone.screenCaller(c.peer) != ScreeningDefer:
-		// The suspension has waited for timing.AttemptRetention. Asking a silent caller now would mark the phone at its portal for twice as long.
+		// The caller has been silent for timing.MaxGrantDelay. Asking it now would mark the phone at its portal for twice as long.
 		c.abandonClaim(now)
 	default:
 		c.askCaller(now)

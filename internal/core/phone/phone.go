@@ -129,6 +129,7 @@ func (p *Phone) Login(now clock.Time, region topology.GroupID, takeover bool) er
 }
 
 func (p *Phone) startLogin(now clock.Time, region topology.GroupID, takeover bool) {
+	p.cancelDeparture(now, region)
 	wasAttached := p.registration.state != StateOffline && p.visit.region == region
 	p.registration.refusalCount = 0
 	p.registration.expediteWake(now)
@@ -160,6 +161,10 @@ func (p *Phone) ChangeNetwork(now clock.Time, region topology.GroupID) error {
 	if len(getPortals(p.host.config.Directory, region)) == 0 {
 		return ErrUnknownRegion
 	}
+	if p.isDeparting() {
+		p.completeSuspension() // A detach from the new address would link it to the old one.
+		return nil
+	}
 	p.visit.start(now, region)
 	p.Advance(now)
 	return nil
@@ -171,11 +176,7 @@ func (p *Phone) LeaveNetwork() { p.visit.closeAttachments() }
 
 // LeavePortals is LeaveNetwork for a phone that keeps its address, and so can tell its portals to erase the attachments.
 func (p *Phone) LeavePortals() {
-	for range p.visit.getDetachCopyCount() {
-		for index := range p.visit.attachments {
-			p.visit.sendDetach(index)
-		}
-	}
+	p.visit.sendDetaches()
 	p.LeaveNetwork()
 }
 
@@ -194,6 +195,9 @@ func (p *Phone) PowerOff() {
 	for _, e := range p.outbox.entries {
 		e.roundDeadline, e.isFirstRound = 0, false
 		p.markEndAsSaved(e)
+	}
+	if h := p.registration.pushState; h != nil {
+		h.detachTimer = 0
 	}
 	p.visit.closeAttachments()
 	p.logoutDeadline, p.registration.login.isShuttingDown = 0, false
@@ -223,6 +227,12 @@ func (p *Phone) Advance(now clock.Time) {
 	if p.registration.state == StateOffline {
 		return
 	}
+	if p.isDeparting() {
+		if now >= p.registration.pushState.detachTimer {
+			p.advanceDeparture(now)
+		}
+		return
+	}
 	if p.directory != p.host.config.Directory {
 		p.adoptDirectory(now)
 	}
@@ -239,6 +249,9 @@ func (p *Phone) Advance(now clock.Time) {
 func (p *Phone) GetNextTimer() clock.Time {
 	if p.registration.state == StateOffline {
 		return clock.Never
+	}
+	if p.isDeparting() {
+		return p.registration.pushState.detachTimer
 	}
 	return min(p.visit.getNextTimer(), p.registration.getNextTimer(), p.calls.getNextTimer(), p.outbox.getNextTimer(), p.getLogoutTimer(), p.getRenewalTimer())
 }

@@ -18,9 +18,6 @@ const maxProofCopyCount = uint8((timing.InitialLeaseDuration - timing.ProofDelay
 // maxSilentProofCopyCount leases cover the longest gap of coverage that a proven attachment can outlast.
 const maxSilentProofCopyCount = uint8(timing.MaxLeaseDuration / timing.ProofInterval)
 
-// slowDetachCopyCount is the number of detaches that each portal gets on a slow link.
-const slowDetachCopyCount = 3
-
 // proofState is what the phone knows about the lease that a portal has for an established attachment.
 type proofState uint8
 
@@ -115,6 +112,9 @@ func (v *portalConnections) getWithdrawnLeaseDuration() time.Duration {
 // withdrawProofs precedes the first transmission of a suspension, through the attachment at viaIndex. It shortens both leases to
 // getWithdrawnLeaseDuration, so that a lost detach leaves no attachment. A phone that stays awake proves them again.
 func (v *portalConnections) withdrawProofs(now clock.Time, viaIndex int) {
+	if v.estimate.isSlowerThan(timing.MaxWithdrawalRoundTrip) {
+		return
+	}
 	if v.attachments[0].proofState == proofConfirmed && v.attachments[1].proofState == proofConfirmed {
 		v.proofTimer = 0
 	}
@@ -131,13 +131,4 @@ func (v *portalConnections) withdrawProofs(now clock.Time, viaIndex int) {
 			v.sendEmpty(now, index, access.RepairPolicy{})
 		}
 	}
-}
-
-// getDetachCopyCount returns how often a departing phone sends each detach. On a slow link, a wake and its withdrawn lease together last longer than
-// a portal may show a call.
-func (v *portalConnections) getDetachCopyCount() int {
-	if v.estimate.getRepairTimeout() > timing.MaxUnduplicatedTimeout {
-		return slowDetachCopyCount
-	}
-	return 1
 }

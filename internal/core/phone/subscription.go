@@ -34,6 +34,8 @@ type pushState struct {
 	awaitsReceipts bool
 	// hasFetched is set once the latest Suspend has started a fetch.
 	hasFetched bool
+	// detachTimer repeats the unconfirmed detaches. It is zero unless the phone is departing.
+	detachTimer clock.Time
 
 	// retransmitter belongs to the latest Suspend.
 	retransmitter
@@ -56,6 +58,7 @@ func (p *Phone) SetSubscription(now clock.Time, subscription push.Subscription) 
 	if err := p.sealSubscription(&subscription, digest); err != nil {
 		return err
 	}
+	p.cancelDeparture(now, p.visit.region)
 	if g.request != nil || g.state == StateRegistered || g.state == StateSuspending {
 		g.restartRequest(now)
 	}

@@ -43,10 +43,11 @@ func (p *Phone) Suspend(now clock.Time, subscription push.Subscription) error {
 	return nil
 }
 
-// StopAwaitingReceipts lets the suspension in progress continue although the end of a call has no receipt. The next wake repeats that end.
+// StopAwaitingReceipts lets the suspension in progress continue although the end of a call has no receipt, or a detach no confirmation. The next
+// wake repeats that end.
 func (p *Phone) StopAwaitingReceipts(now clock.Time) {
 	if g := &p.registration; g.state == StateSuspending {
-		g.pushState.awaitsReceipts = false
+		g.pushState.awaitsReceipts, g.pushState.detachTimer = false, min(g.pushState.detachTimer, now)
 		p.Advance(now)
 	}
 }
@@ -55,7 +56,7 @@ func (p *Phone) StopAwaitingReceipts(now clock.Time) {
 // report is on its way, and the phone awaits no receipt.
 func (g *registration) isReadyToSuspend() bool {
 	table := &g.phone.calls.incoming
-	return g.state == StateSuspending && g.isTenureAcknowledged && g.binding.attachments != 0 && (g.request == nil || g.request.isCommitted) &&
+	return g.state == StateSuspending && !g.phone.isDeparting() && g.isTenureAcknowledged && g.binding.attachments != 0 && (g.request == nil || g.request.isCommitted) &&
 		g.pushState.upload == nil && !g.renewsTenure && len(table.ListUndecided()) == 0 && !table.DelaysSuspension() &&
 		!slices.ContainsFunc(g.phone.calls.entries, (*call).isClaimDeferred) &&
 		(!g.pushState.awaitsReceipts || !g.phone.outbox.contains((*outgoingEnd).awaitsReceipt))
@@ -124,13 +125,13 @@ func (g *registration) handleSuspensionReply(now clock.Time, reply *signaling.De
 		p.calls.incoming.StartFetch()
 	default:
 		p.calls.incoming.ConfirmAcknowledgments(now, h.acknowledged)
-		p.emitEvent(Event{Kind: EventSuspended, Version: g.heldVersion, Data: p.encodeRecord(true)})
-		p.detach()
+		p.advanceDeparture(now)
 	}
 }
 
 // abandonSuspension registers again, because the lighthouses may treat the present version as suspended.
 func (g *registration) abandonSuspension(now clock.Time) {
+	g.phone.cancelDeparture(now, g.phone.visit.region)
 	g.state = StateLoggingIn
 	g.login = login{startTime: now, isCommitted: true}
 	g.restartRequest(now)

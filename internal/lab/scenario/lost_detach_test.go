@@ -68,7 +68,8 @@ func TestLostDetachDoesNotProlongTheTraceOfACall(t *testing.T) {
 
 func TestLossOfAllDetachesOnASlowLinkDoesNotProlongTheTraceOfACall(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "a portal shows the callee", func(t *testing.T) { requireNoAttachmentAfterCall(t, 1200*time.Millisecond, 0, 3) })
+	requireNoAttachmentAfterCall(t, 1200*time.Millisecond, 0, 3)
+	requireNoAttachmentAfterCall(t, 600*time.Millisecond, 0, 3)
 }
 
 func TestWakeOfAKilledPhoneLeavesOnlyItsOwnAttachments(t *testing.T) {

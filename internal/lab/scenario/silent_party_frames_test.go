@@ -58,7 +58,6 @@ func TestSuspensionAfterAnIncompleteInviteSendsNoLateFrame(t *testing.T) {
 	require.Equal(t, []string{"missed"}, getReportStates(call))
 }
 
-// The leader delays this suspension for timing.AttemptRetention, and the phone repeats it with a backoff.
 func TestSuspensionWithAPausedClaimDoesNotAskASilentCaller(t *testing.T) {
 	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
@@ -67,7 +66,7 @@ func TestSuspensionWithAPausedClaimDoesNotAskASilentCaller(t *testing.T) {
 	network.WaitUntil(func() bool { return bob.ClaimCount > claimCount })
 	network.Isolate(alice)
 	suspendAtEachWake(network, bob, call)
-	requireNoFrameAfter(t, network, 16*time.Second)
+	requireNoFrameAfter(t, network, markTimeout)
 	require.True(t, bob.IsSuspended())
 	require.Equal(t, []string{"missed"}, getReportStates(call))
 }

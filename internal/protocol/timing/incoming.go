@@ -27,7 +27,9 @@ const (
 	// CallerSilenceTimeout is the time after an invite's last delivery from which a callee sends nothing for it, except that a
 	// suspending one releases it. A later release would let a silent caller mark the callee at its portal.
 	CallerSilenceTimeout = 5 * time.Second
-	// ClaimTimeout is how long after an invite's last delivery a callee repeats its claim. A later grant needs another transmission.
+	// MaxGrantDelay is how long after a transmission its leader grants a claim. A later grant needs another transmission.
+	MaxGrantDelay = CoreLifetime + MaxFrameLifetime - FrameLifetime - MinGrantLifetime
+	// ClaimTimeout is how long after its caller's last message a callee on the slowest link repeats its claim.
 	ClaimTimeout = MaxFrameLifetime
 	// StaleGrantLifetime is how long after the commit of an acknowledgment a delivery can still show the record as claimed.
 	StaleGrantLifetime = ReadLease + FrameLifetime + FenceMargin

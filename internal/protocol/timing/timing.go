@@ -43,6 +43,9 @@ const (
 	ProofInterval = time.Second
 	// MinWithdrawnLeaseDuration, plus the access round trip, is the lease of a phone that is suspending. A lost detach leaves the rest of it.
 	MinWithdrawnLeaseDuration = 4 * time.Second
+	// MaxWithdrawalRoundTrip is the longest access round trip at which a phone shortens its leases. A wake's detach follows the call by up to
+	// six round trips, and a portal must not show the short lease 10 s after that call.
+	MaxWithdrawalRoundTrip = 1500 * time.Millisecond
 	// WithdrawnLeaseMargin is what remains of that lease when the phone starts to repeat it.
 	WithdrawnLeaseMargin = 3 * ProofInterval
 	// AwaitedDeliveryInterval is the least time, and half the longest, for which a portal expects the handshake that a registration has named.

@@ -38,6 +38,11 @@ func (l *Leader) getVisibility(now clock.Time, id *identity.ID, record *inbox.Re
 		return visibilityReported
 	case tracked.IsLive(now) || l.isDeliveredToAwakePhone(id, tracked):
 		return visibilityHidden
+	case !isUndecided(record) && hasExpired(now, tracked) && !tracked.IsCancelled:
+		if binding, _ := l.Replica.Lookup(id); mayBeListening(&binding) {
+			return visibilityHidden // The caller's next transmission can still make it ring.
+		}
+		return visibilityReported
 	case tracked != nil && !tracked.IsCancelled, tracked == nil && now < l.recoveryEndTime && l.mayBeInProgress(record):
 		return visibilityUnknown
 	case isUndecided(record):
@@ -45,6 +50,12 @@ func (l *Leader) getVisibility(now clock.Time, id *identity.ID, record *inbox.Re
 	default:
 		return visibilityReported // The requester releases its own claim, unless it has rung.
 	}
+}
+
+// hasExpired reports whether the caller of a confirmed invite has been silent for too long for a grant. No fetch or suspension
+// waits for the claim of such an attempt, because their retransmissions would mark the phone at its portal until the attempt's erasure.
+func hasExpired(now clock.Time, tracked *trackedAttempt) bool {
+	return tracked.IsConfirmed() && tracked.GetFirstFragment() != nil && !tracked.IsLive(now)
 }
 
 // isDeliveredToAwakePhone reports whether the caller's next transmission, if any, reaches a phone that has been sent the invite. No

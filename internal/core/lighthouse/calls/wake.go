@@ -192,7 +192,7 @@ func (l *Leader) RedeliverClaims(now clock.Time, id *identity.ID, nonce signalin
 		if tracked := l.findAttempt(id, record.CallID); tracked.IsLive(now) {
 			l.releaseInvite(now, id, &record, tracked)
 			hasClaim = true
-		} else if l.getVisibility(now, id, &record, nonce) != visibilityReported {
+		} else if !hasExpired(now, tracked) && l.getVisibility(now, id, &record, nonce) != visibilityReported {
 			hasClaim = true
 		}
 	}
