@@ -52,7 +52,7 @@ type portalConnections struct {
 }
 
 func (v *portalConnections) getNextTimer() clock.Time {
-	next := min(v.keepaliveTimer, v.mappingTimer, v.mapping.timer, v.getWatchTimer(), v.getSearchTimer(), v.getProofTimer())
+	next := min(v.keepaliveTimer, v.mappingTimer, v.mapping.timer, v.getWatchTimer(), v.getSearchTimer(), v.getProofTimer(), v.getPredecessorTimer())
 	for index := range v.attachments {
 		a := &v.attachments[index]
 		next = min(next, a.timer, a.retireTimer, a.getRepairTimer(), v.getRedirectTimer(index))
@@ -217,6 +217,7 @@ func (v *portalConnections) advance(now clock.Time) {
 	v.advanceMappingSearch(now)
 	v.advanceKeepalives(now)
 	v.advanceProofs(now)
+	v.advancePredecessors(now)
 	v.advanceWatch(now)
 	v.advanceSearch(now)
 	for index := range v.attachments {

@@ -196,6 +196,8 @@ func (v *portalConnections) handleMessage(now clock.Time, index int, incoming *a
 		v.phone.handleFrame(now, index, &reply)
 	case access.MessageDirectory:
 		v.handleDirectoryChunk(now, index, &reply)
+	case access.MessageNeighbors:
+		v.handleNeighbors(now, index, &reply.Neighbors)
 	case access.MessageEmpty:
 		v.probeLostPortal(now, 1-index, &reply.LostPortals)
 	default:

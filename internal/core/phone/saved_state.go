@@ -2,13 +2,14 @@ package phone
 
 import (
 	"github.com/vanterra/mist/internal/protocol/codec"
+	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/push"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // savedStateFormat is the format that a phone writes. It also reads the earlier ones.
-const savedStateFormat = 4
+const savedStateFormat = 5
 
 // savedState is the record from which the next incarnation on a device wakes. It shows no call and no time.
 type savedState struct {
@@ -26,6 +27,8 @@ type savedState struct {
 	// lostPortals is portalFailures.lost. region is zero if that is empty.
 	region      topology.GroupID
 	lostPortals wire.PortalSet
+	// predecessors is the result of listPredecessors.
+	predecessors []access.DeliverySecret
 }
 
 // encodeRecord returns the phone's savedState. If isFinal is set, the incarnation must end with it.
@@ -34,7 +37,7 @@ func (p *Phone) encodeRecord(isFinal bool) []byte {
 	saved := savedState{
 		format: savedStateFormat, device: p.config.Device, version: g.heldVersion, acknowledgedVersion: g.acknowledgedVersion,
 		resumption: g.resumption, digest: g.pushState.digest, tokenID: g.pushState.tokenID,
-		roundTripMilliseconds: p.visit.getSavedRoundTrip(),
+		roundTripMilliseconds: p.visit.getSavedRoundTrip(), predecessors: p.listPredecessors(isFinal),
 	}
 	if failures := p.visit.findFailures(); failures != nil && !failures.lost.IsEmpty() {
 		saved.region, saved.lostPortals = failures.region, failures.lost
@@ -82,11 +85,26 @@ func (s *savedState) transcode(c *codec.Codec) {
 	if s.format == 2 {
 		skipOptionalTime(c)
 	}
+	if s.format >= 5 {
+		s.transcodePredecessors(c)
+	}
 	if s.format >= 4 {
 		codec.Uint16(c, &s.region)
 	}
 	if s.region != 0 {
 		s.lostPortals.Transcode(c)
+	}
+}
+
+func (s *savedState) transcodePredecessors(c *codec.Codec) {
+	count := uint8(len(s.predecessors))
+	codec.Uint8(c, &count)
+	c.Require(count <= maxPredecessorCount)
+	for index := range int(min(count, maxPredecessorCount)) {
+		if index == len(s.predecessors) {
+			s.predecessors = append(s.predecessors, access.DeliverySecret{})
+		}
+		c.Array(s.predecessors[index][:])
 	}
 }
 

@@ -35,7 +35,8 @@ type pushState struct {
 	// hasFetched is set once the latest Suspend has started a fetch.
 	hasFetched bool
 	// detachTimer repeats the unconfirmed detaches. It is zero unless the phone is departing.
-	detachTimer clock.Time
+	detachTimer  clock.Time
+	predecessors *predecessors
 
 	// retransmitter belongs to the latest Suspend.
 	retransmitter

@@ -67,6 +67,7 @@ func (p *Phone) startWake(now clock.Time, region topology.GroupID, record []byte
 	}
 	p.startLogin(now, region, false)
 	p.visit.restoreRoundTrip(saved.roundTripMilliseconds)
+	p.restorePredecessors(now, &saved, recordAge)
 	return nil
 }
 

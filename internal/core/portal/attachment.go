@@ -119,6 +119,7 @@ func (p *Portal) sweepAttachments(now clock.Time) {
 			entry.remainingSweeps -= uint8(sweepCount)
 		}
 	}
+	p.answerNeighborRequests(now)
 }
 
 // GetLease returns what a dump would show of the lease of an attachment at endpoint, or zero if there is none.

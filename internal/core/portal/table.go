@@ -17,6 +17,7 @@ type table struct {
 	// ids is keyed by delivery ID.
 	ids               canonicalMap[access.AttachmentID]
 	unregisteredCount int
+	neighborRequests  neighborRequests
 	random            *crypt.Random
 }
 

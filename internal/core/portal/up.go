@@ -72,7 +72,7 @@ func (p *Portal) serveRequest(now clock.Time, from access.Endpoint, entry *attac
 	}
 	// The quota would show for seconds which phones test their NAT, which they do soon after a wake. Like a probe,
 	// these requests cost no more than a reply of their own size.
-	if request.Kind == access.MessageKeepalive || request.Kind == access.MessageLease || request.Kind == access.MessageMappingTest {
+	if request.Kind == access.MessageKeepalive || request.Kind == access.MessageLease || request.Kind == access.MessageMappingTest || request.Kind == access.MessageNeighbors {
 		p.handleRequest(now, from, entry, request, hasMoved)
 		return
 	}
@@ -103,6 +103,8 @@ func (p *Portal) handleRequest(now clock.Time, from access.Endpoint, entry *atta
 		p.sendReply(now, entry, &reply)
 	case access.MessageDetach:
 		p.removeAttachment(entry)
+	case access.MessageNeighbors:
+		p.handleNeighborRequest(entry, request.Predecessor)
 	case access.MessageMappingTest:
 		if tested := entry.endpoint; tested.Transport == access.TransportUDP {
 			tested.Port = request.Port

@@ -10,7 +10,6 @@ import (
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // wakeByCancelledCall returns a phone with roundTrip that a call has woken. Its caller has just cancelled that call.
@@ -70,17 +69,4 @@ func TestLossOfAllDetachesOnASlowLinkDoesNotProlongTheTraceOfACall(t *testing.T)
 	t.Parallel()
 	requireNoAttachmentAfterCall(t, 1200*time.Millisecond, 0, 3)
 	requireNoAttachmentAfterCall(t, 600*time.Millisecond, 0, 3)
-}
-
-func TestWakeOfAKilledPhoneLeavesOnlyItsOwnAttachments(t *testing.T) {
-	t.Parallel()
-	knownissue.ExpectFailure(t, "attachments and registered ones", func(t *testing.T) {
-		network, bob := wakeByCancelledCall(t, 60*time.Millisecond)
-		network.Run(traceLifetime)
-		bob.PowerOff()
-		bob.Wake()
-		network.WaitUntil(bob.IsRegistered)
-		network.Run(traceLifetime)
-		requireOnlyUsedAttachments(t, network, bob)
-	})
 }

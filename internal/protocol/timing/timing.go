@@ -48,6 +48,8 @@ const (
 	MaxWithdrawalRoundTrip = 1500 * time.Millisecond
 	// WithdrawnLeaseMargin is what remains of that lease when the phone starts to repeat it.
 	WithdrawnLeaseMargin = 3 * ProofInterval
+	// NeighborRequestDelay is how long after its start a wake asks for the attachments that a killed process has left. The ring precedes that.
+	NeighborRequestDelay = 2 * time.Second
 	// AwaitedDeliveryInterval is the least time, and half the longest, for which a portal expects the handshake that a registration has named.
 	AwaitedDeliveryInterval = 5 * time.Second
 	// MaxLeaseDuration is LeaseGracePeriod plus the sum of KeepaliveIntervals.

@@ -112,6 +112,8 @@ func TestSessionAcceptsEachPacketInTheWindowOnce(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add(runHandshake(f).initiation)
 	f.Add((&Request{Kind: MessageFrame, Class: wire.ClassRegister, Payload: make([]byte, minPayloadSize)}).Append(nil))
+	f.Add((&Request{Kind: MessageNeighbors}).Append(nil))
+	f.Add((&Reply{Kind: MessageNeighbors}).Append(nil))
 	f.Add((&Reply{Kind: MessageDirectory}).Append(nil))
 	f.Add((&Reply{Kind: MessageDirectory, HasBriefOutage: true}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -19,6 +19,7 @@ const (
 	// fullSizePaddingSize fills the packet of a keepalive.
 	fullSizePaddingSize  = MaxPacketSize - DataOverhead - keepaliveReplySize
 	directoryPaddingSize = portalStatusSize + 8 + 4 + DirectoryChunkSize
+	neighborsPaddingSize = portalStatusSize + neighborsSize - len(DeliverySecret{})
 	minPayloadSize       = 64
 )
 
@@ -43,6 +44,8 @@ const (
 	MessageLease
 	// MessagePair holds two replies, for SplitPair. Only a portal sends it.
 	MessagePair
+	// MessageNeighbors requests or returns Neighbors. The request also ends the attachment with its Predecessor.
+	MessageNeighbors
 )
 
 // Lease is what a phone tells its portal about an attachment.
@@ -71,6 +74,8 @@ type Request struct {
 	Lease      Lease  // MessageKeepalive, MessageLease, MessageFrame
 	Offset     uint32 // MessageDirectory
 	Port       uint16 // MessageMappingTest
+	// Predecessor is the secret of an attachment that an earlier process of the phone has left, or zero.
+	Predecessor DeliverySecret // MessageNeighbors
 
 	// The remaining fields belong to MessageFrame.
 
@@ -127,6 +132,9 @@ func (r *Request) transcode(c *codec.Codec) {
 		codec.Uint16(c, &r.Port)
 	case MessageLease:
 		r.Lease.transcode(c)
+	case MessageNeighbors:
+		c.Array(r.Predecessor[:])
+		c.Padding(neighborsPaddingSize)
 	case MessageDetach, MessageEmpty:
 	default:
 		c.Require(false)
@@ -197,6 +205,8 @@ type Reply struct {
 	DirectorySize    uint32 // MessageDirectory
 	Offset           uint32 // MessageDirectory
 
+	Neighbors Neighbors // MessageNeighbors
+
 	Flags wire.Flags // MessageFrame
 	// Deadline is in the portal's clock.
 	Deadline clock.Time // MessageFrame
@@ -236,6 +246,8 @@ func (r *Reply) transcode(c *codec.Codec) {
 		codec.Uint32(c, &r.DirectorySize)
 		codec.Uint32(c, &r.Offset)
 		c.Rest(&r.Payload)
+	case MessageNeighbors:
+		r.Neighbors.transcode(c)
 	case MessageEmpty:
 	default:
 		c.Require(false)

@@ -1,0 +1,125 @@
+package phone
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/location/access"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// A *predecessor* is an attachment that an earlier process has left without a confirmed detach or a withdrawn lease. Beside a new attachment with the same IP
+// address it would show the wake, so the phone ends it. The phone names it only to a portal that lists it at that address, and so links no two addresses.
+
+const (
+	// maxPredecessorCount covers three kills within timing.MaxLeaseDuration.
+	maxPredecessorCount = 6
+	// maxNeighborRequestCount bounds the requests of one attachment, also to a portal that does not know them.
+	maxNeighborRequestCount = 6
+)
+
+// predecessors exists from a wake until timing.MaxLeaseDuration has passed.
+type predecessors struct {
+	// secrets holds the newest first.
+	secrets   []access.DeliverySecret
+	startTime clock.Time
+	exchanges [2]neighborExchange
+}
+
+// neighborExchange is the progress of the requests of the attachment with id.
+type neighborExchange struct {
+	id           access.AttachmentID
+	timer        clock.Time
+	requestCount uint8
+}
+
+func (p *Phone) findPredecessors() *predecessors {
+	if h := p.registration.pushState; h != nil {
+		return h.predecessors
+	}
+	return nil
+}
+
+// restorePredecessors follows the wake from saved. A killed process may have run for any time after its record.
+func (p *Phone) restorePredecessors(now clock.Time, saved *savedState, recordAge time.Duration) {
+	p.registration.pushState.predecessors = nil
+	if len(saved.predecessors) > 0 && (saved.tenure == 0 || recordAge <= timing.MaxLeaseDuration+timing.MaxRoundTrip) {
+		p.registration.pushState.predecessors = &predecessors{secrets: saved.predecessors, startTime: now}
+	}
+}
+
+// listPredecessors returns those of the next process. isFinal is the argument of encodeRecord.
+func (p *Phone) listPredecessors(isFinal bool) (secrets []access.DeliverySecret) {
+	for index := range p.visit.attachments {
+		// A suspension on a fast link has withdrawn the leases.
+		if secret := p.visit.attachments[index].deliverySecret; secret != (access.DeliverySecret{}) && (!isFinal || p.visit.getDetachCopyCount() > 1) {
+			secrets = append(secrets, secret)
+		}
+	}
+	if earlier := p.findPredecessors(); earlier != nil {
+		secrets = append(secrets, earlier.secrets...)
+	}
+	return secrets[:min(len(secrets), maxPredecessorCount)]
+}
+
+// getNeighborTimer returns when the attachment at index sends its next request.
+func (v *portalConnections) getNeighborTimer(earlier *predecessors, index int) clock.Time {
+	switch a, exchange := &v.attachments[index], &earlier.exchanges[index]; {
+	case !a.isEstablished || v.usesWebSocket():
+		return clock.Never
+	case exchange.id != a.session.ID:
+		return earlier.startTime.Add(timing.NeighborRequestDelay)
+	case exchange.requestCount >= maxNeighborRequestCount:
+		return clock.Never
+	default:
+		return exchange.timer
+	}
+}
+
+func (v *portalConnections) getPredecessorTimer() clock.Time {
+	earlier := v.phone.findPredecessors()
+	if earlier == nil {
+		return clock.Never
+	}
+	return min(earlier.startTime.Add(timing.MaxLeaseDuration), v.getNeighborTimer(earlier, 0), v.getNeighborTimer(earlier, 1))
+}
+
+func (v *portalConnections) advancePredecessors(now clock.Time) {
+	switch earlier := v.phone.findPredecessors(); {
+	case earlier == nil:
+	case now >= earlier.startTime.Add(timing.MaxLeaseDuration):
+		v.phone.registration.pushState.predecessors = nil
+	default:
+		for index := range v.attachments {
+			if now >= v.getNeighborTimer(earlier, index) {
+				v.requestNeighbors(now, earlier, index, access.DeliverySecret{})
+			}
+		}
+	}
+}
+
+func (v *portalConnections) requestNeighbors(now clock.Time, earlier *predecessors, index int, predecessor access.DeliverySecret) {
+	a, exchange := &v.attachments[index], &earlier.exchanges[index]
+	if exchange.id != a.session.ID {
+		*exchange = neighborExchange{id: a.session.ID}
+	}
+	exchange.timer = now.Add(timing.AttachmentSweepInterval + v.estimate.getRepairTimeout())
+	exchange.requestCount++
+	v.sendRequest(a, &access.Request{Kind: access.MessageNeighbors, Predecessor: predecessor})
+}
+
+// handleNeighbors ends each listed predecessor. The reply to that request confirms it.
+func (v *portalConnections) handleNeighbors(now clock.Time, index int, neighbors *access.Neighbors) {
+	earlier := v.phone.findPredecessors()
+	if earlier == nil || earlier.exchanges[index].id != v.attachments[index].session.ID || earlier.exchanges[index].requestCount > maxNeighborRequestCount {
+		return
+	}
+	listed := slices.DeleteFunc(slices.Clone(earlier.secrets), func(secret access.DeliverySecret) bool { return !neighbors.Contains(secret.DeriveDelivery()) })
+	for _, secret := range listed {
+		v.requestNeighbors(now, earlier, index, secret)
+	}
+	if len(listed) == 0 {
+		earlier.exchanges[index].requestCount = maxNeighborRequestCount + 1
+	}
+}
