@@ -79,7 +79,7 @@ func (c *call) sendQuery(now clock.Time, via path) {
 	}
 	query.nextTime = now.Add(interval)
 	var route peerRoute
-	p.changeRoute(&route, &c.peer)
+	p.drawRoute(&route, &c.peer)
 	probe := c.session.sealRecord(nil, p.host.outbound[0][:], c.id, &record{kind: recordProbe})
 	attempt, inviteForm := Attempt{Callee: c.peer.ID, Description: probe, WithholdCallerID: c.isWithheld}, c.getInviteForm()
 	if c.side == SideCallee {

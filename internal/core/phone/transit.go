@@ -39,11 +39,18 @@ func (p *Phone) updateRoute(r *peerRoute, peer *Caller) bool {
 		return false
 	case r.destinationKey == destination && isListed:
 		return true
-	case peer.Home == p.GetHome():
-		return p.sealRoute(r, peer, destination)
 	default:
-		return p.sealRoute(r, peer, p.selectFirstGroup(p.getTransitPosition(peer), destination.ID))
+		return p.sealRoute(r, peer, p.getDefaultFirstGroup(peer))
 	}
+}
+
+// getDefaultFirstGroup returns the first group of a route to peer that the phone has not changed.
+func (p *Phone) getDefaultFirstGroup(peer *Caller) topology.GroupKey {
+	destination := getLighthouseKey(p.directory, peer.GetAddress())
+	if peer.Home == p.GetHome() {
+		return destination
+	}
+	return p.selectFirstGroup(p.getTransitPosition(peer), destination.ID)
 }
 
 // mayChangeRoute reports whether messages to peer may take a transit group. Those within a regional home never leave it.
@@ -51,9 +58,18 @@ func (p *Phone) mayChangeRoute(peer *Caller) bool {
 	return len(p.directory.Homes) > 0 && !peer.Withheld && (!peer.Home.IsRegional() || peer.Home != p.GetHome())
 }
 
-// changeRoute replaces the first group of r, which has not responded, if there is another.
+// changeRoute replaces the first group of r, which has not responded, if there is another. A zero r stands for the route of the peer's handle.
 func (p *Phone) changeRoute(r *peerRoute, peer *Caller) {
-	destination, excluded := getLighthouseKey(p.directory, peer.GetAddress()), []topology.GroupID{r.groupKey.ID}
+	failed := r.groupKey.ID
+	if failed == 0 {
+		failed = p.getDefaultFirstGroup(peer).ID
+	}
+	p.drawRoute(r, peer, failed)
+}
+
+// drawRoute seals r for a random first group that is not excluded. It leaves r unchanged if there is none.
+func (p *Phone) drawRoute(r *peerRoute, peer *Caller, excluded ...topology.GroupID) {
+	destination := getLighthouseKey(p.directory, peer.GetAddress())
 	if !p.mayChangeRoute(peer) || p.isOwnGroup(destination.ID) {
 		return
 	}
@@ -143,6 +159,7 @@ func (p *Phone) requestMissingRoute(now clock.Time) {
 // shouldChangeEndRoute reports whether a transmission of e goes by identity through another group. Every second one keeps
 // the peer's handle, whose end record has more room than one by identity.
 func (p *Phone) shouldChangeEndRoute(now clock.Time, e *outgoingEnd) bool {
-	isOverdue := !e.hasReceipt && now.Sub(e.startTime) >= timing.RouteTimeout && e.transmissionCount > minUnansweredCount
-	return isOverdue && e.transmissionCount%2 == 0 && e.peer.ID != identity.ID{} && p.mayChangeRoute(&e.peer) && !p.visit.isCutOffFrom(e.peer.Home)
+	// A closing phone has no time for a fourth transmission if its new tenure has restarted e.
+	isOverdue := now.Sub(e.startTime) >= timing.RouteTimeout && e.transmissionCount > minUnansweredCount || p.registration.login.isShuttingDown
+	return isOverdue && !e.hasReceipt && e.transmissionCount%2 == 0 && e.peer.ID != identity.ID{} && p.mayChangeRoute(&e.peer) && !p.visit.isCutOffFrom(e.peer.Home)
 }
