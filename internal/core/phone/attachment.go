@@ -171,6 +171,7 @@ func (v *portalConnections) closeAttachments() {
 	for index := range v.attachments {
 		v.closeAttachment(index)
 	}
+	v.discardAbandonedRequest()
 	v.endOutage()
 	v.region = 0
 }
@@ -281,6 +282,7 @@ func (p *Phone) HandlePacket(now clock.Time, source []byte) {
 		p.handleDeparturePacket(&packet)
 		return
 	}
+	p.visit.handleLateResponse(&packet)
 	if packet.AnswersProbe() {
 		p.visit.handleOutageProbeReply(now, &packet)
 	}

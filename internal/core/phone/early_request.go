@@ -93,8 +93,9 @@ func (v *portalConnections) usesWebSocket() bool {
 }
 
 // switchPortals starts a new request through two other portals. If the previous one has committed, the new one meets a conflict with the
-// phone's own incarnation, and is repeated.
+// phone's own incarnation, and is repeated unless restoreAbandonedRequest applies.
 func (v *portalConnections) switchPortals(now clock.Time) {
+	abandoned := v.copyAbandonedRequest()
 	v.phone.registration.login.portalSwitchCount++
 	for index := range v.attachments {
 		v.recordSilentPortal(v.attachments[index].portal.ID)
@@ -104,6 +105,7 @@ func (v *portalConnections) switchPortals(now clock.Time) {
 		}
 	}
 	v.startEarlyRequest(now)
+	v.keepAbandonedRequest(abandoned)
 }
 
 // getReserved returns the attachments that are in a handshake, and whose tokens the phone has derived.

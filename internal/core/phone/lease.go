@@ -29,6 +29,9 @@ func (s *keepaliveSchedule) getInterval() time.Duration {
 
 // addLease puts a lease into a request to an attachment that is unproven or is owed one, so that it needs no keepalive for that.
 func (v *portalConnections) addLease(now clock.Time, index int, request *access.Request) {
+	if v.attachments[index].proofState == proofUnsent && v.findAbandonedRequest() != nil {
+		return // restoreAbandonedRequest may yet abandon this attachment.
+	}
 	if v.attachments[index].proofState != proofConfirmed || v.schedule.owedLeases.contains(index) {
 		v.renewLease(now, index, request)
 	}

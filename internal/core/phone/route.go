@@ -118,7 +118,9 @@ func (p *Phone) handleDownlink(now clock.Time, via path, r *route, downlink *wir
 	}
 	switch delivery.Kind {
 	case signaling.KindRegistration:
-		p.registration.handleRegistrationReply(now, &delivery.Reply, downlink)
+		if !p.visit.restoreAbandonedRequest(now, &delivery.Reply) {
+			p.registration.handleRegistrationReply(now, &delivery.Reply, downlink)
+		}
 	case signaling.KindRefusal:
 		p.handleLighthouseRefusal(now, isPending, &delivery)
 	case signaling.KindGrant:

@@ -37,6 +37,8 @@ type pushState struct {
 	// detachTimer repeats the unconfirmed detaches. It is zero unless the phone is departing.
 	detachTimer  clock.Time
 	predecessors *predecessors
+	// abandonedRequest lasts from a wake's first switch of portals to the next reply.
+	abandonedRequest *abandonedRequest
 
 	// retransmitter belongs to the latest Suspend.
 	retransmitter

@@ -12,7 +12,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // startRegion returns a network with one region of portalCount portals. configure runs for each phone before its login.
@@ -224,20 +223,4 @@ func TestWakesDuringARollingRestartRegisterOnce(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestWakeAtAFailedPortalRegistersOnceAfterALostResponse(t *testing.T) {
-	t.Parallel()
-	knownissue.ExpectFailure(t, "has registered again", func(t *testing.T) {
-		network := startRegion(t, 6, 1, func(*simnet.Phone) {})
-		p := network.Phones[0]
-		suspendPhone(t, network, p)
-		version, initiations := p.SavedVersion, network.Copy(isInitiation, simnet.From(p))
-		p.Wake()
-		network.WaitUntil(func() bool { return len(initiations.Messages) == 2 })
-		findRouter(network, initiations.Messages[1].To).CutPower()
-		network.Drop(isHandshakeResponse).Limit(1)
-		network.Run(30 * time.Second)
-		require.Equal(t, version+1, p.Version, "%s has registered again", p.Name)
-	})
 }

@@ -1,0 +1,106 @@
+package phone
+
+import (
+	"slices"
+
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/crypt"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/location/access"
+	"github.com/vanterra/mist/internal/protocol/topology"
+)
+
+// A wake that gets no handshake response switches both portals. If its first request has committed and only a response was lost, the other portal
+// has probably failed, and a second registration would show the lighthouses who is in that portal's region. The phone then returns to the first request.
+
+// abandonedRequest is the first request of a wake, and the handshakes that it names.
+type abandonedRequest struct {
+	request request
+	portals [2]*topology.PortalEntry
+	seeds   [2]crypt.LayerKey
+	ids     [2]access.AttachmentID
+	// successorID is the ID of the request that has replaced it.
+	successorID uint64
+}
+
+// copyAbandonedRequest must precede the closing of both handshakes. It returns nil after the first switch of portals, because a
+// conflict would not show which request has committed.
+func (v *portalConnections) copyAbandonedRequest() *abandonedRequest {
+	g := &v.phone.registration
+	if g.pushState == nil || g.request == nil || g.request.route.reserved != bothAttachments || g.login.portalSwitchCount > 0 {
+		return nil
+	}
+	abandoned := &abandonedRequest{request: *g.request}
+	for index := range v.attachments {
+		a := &v.attachments[index]
+		abandoned.portals[index], abandoned.seeds[index], abandoned.ids[index] = a.portal, a.initiator.Hello.Seed, a.initiator.Packet.ID
+	}
+	return abandoned
+}
+
+// keepAbandonedRequest replaces the kept request with abandoned, which may be nil. It must follow the start of the next request.
+func (v *portalConnections) keepAbandonedRequest(abandoned *abandonedRequest) {
+	v.discardAbandonedRequest()
+	if next := v.phone.registration.request; abandoned != nil && next != nil {
+		v.phone.registration.pushState.abandonedRequest, abandoned.successorID = abandoned, next.id
+		for _, id := range abandoned.ids {
+			v.trackAttachment(id, true)
+		}
+	}
+}
+
+func (v *portalConnections) findAbandonedRequest() *abandonedRequest {
+	if h := v.phone.registration.pushState; h != nil {
+		return h.abandonedRequest
+	}
+	return nil
+}
+
+func (v *portalConnections) discardAbandonedRequest() {
+	if abandoned := v.findAbandonedRequest(); abandoned != nil {
+		for _, id := range abandoned.ids {
+			v.trackAttachment(id, false)
+		}
+		*abandoned, v.phone.registration.pushState.abandonedRequest = abandonedRequest{}, nil
+	}
+}
+
+// handleLateResponse discards the abandoned request if packet answers one of its handshakes. A slow radio or an overloaded portal has then
+// caused the switch, and two further handshakes would cost more than a registration.
+func (v *portalConnections) handleLateResponse(packet *access.Packet) {
+	if abandoned := v.findAbandonedRequest(); abandoned != nil && packet.Kind == access.PacketResponse && slices.Contains(abandoned.ids[:], packet.ID) {
+		v.discardAbandonedRequest()
+	}
+}
+
+// restoreAbandonedRequest repeats the abandoned handshakes if reply shows that their request has committed, and reports whether it did.
+func (v *portalConnections) restoreAbandonedRequest(now clock.Time, reply *signaling.RegistrationReply) bool {
+	g, kept := &v.phone.registration, v.findAbandonedRequest()
+	if kept == nil || g.request == nil || reply.RequestID != g.request.id {
+		return false
+	}
+	abandoned := *kept
+	v.discardAbandonedRequest()
+	// An attachment with a lease would outlast a lost detach.
+	hasLease := slices.ContainsFunc(v.attachments[:], func(a attachment) bool { return a.isEstablished && a.proofState != proofUnsent })
+	isCommitted := reply.RequestID == abandoned.successorID && reply.Status == signaling.StatusConflict && reply.Incarnation == g.incarnation
+	if !isCommitted || !g.needsFirstPacket() || hasLease {
+		return false
+	}
+	for index := range v.attachments {
+		v.sendDetach(index)
+		v.closeAttachment(index)
+		a, hello := &v.attachments[index], access.Hello{Seed: abandoned.seeds[index], IsRetry: true}
+		a.portal, a.timer, a.unansweredCount = abandoned.portals[index], now, 2
+		if v.createInitiator(now, a, hello) {
+			a.reserveToken(a.initiator.Hello.DeriveStatedSecret())
+		}
+	}
+	g.request, g.requestTimer = &abandoned.request, clock.Never
+	for index := range v.attachments {
+		if v.attachments[index].initiator != nil {
+			v.sendInitiation(now, index)
+		}
+	}
+	return true
+}
