@@ -20,6 +20,19 @@ A lost detach left a proven attachment, and repeated calls then raised the count
 The phone now shortens both leases when it starts to suspend. The suspension's own frame carries one, and its reply confirms it. The other portal needs two losses a round trip apart.
 Only the first transmission does this, because short leases during an outage would show the phones of one lighthouse group.
 That lease [depends on the round trip](bugs/lost-detach-marks-slow-callee.md), and a slow link also repeats the detach.
+A slow link [waits for its confirmation](bugs/short-lease-marks-slow-callee.md), and a very slow one does not shorten the lease.
+
+## The attachments of a killed phone
+
+Only the last option was built.
+
+| Option | Result |
+| --- | --- |
+| A saved detach, or a tag in the initiation | Rejected. The portal has the old attachment's keys and address, so any tag links the two addresses of a phone that has moved. |
+| The wake avoids the old portals | Rejected. A region or an unlisted set with under four portals has no others. |
+| The portal tests the other attachments at the address, and erases the silent ones | Rejected. It wakes the radios of all phones behind a NAT, and evicts one that is in a gap of coverage. |
+| The portal states the phone's address, and the phone compares it with a saved one | Rejected. Every handshake would grow, the profile would hold the address, and a portal that states a constant links all moves. |
+| The portal lists the attachments at the address, and the phone ends its own | Chosen. Salted tags and a fixed length tell another phone behind that NAT nothing. |
 
 ## The repair policy
 

@@ -7,5 +7,5 @@
 - **Fix.** That lease is 4 s plus the round trip, and the phone repeats it while it waits. A link with a repair timeout over 400 ms also carries each detach three times.
 - **Rejected.** Copies of the detach on every link would add packets to each call, and a burst of losses takes them all.
 - **Cost.** A suspension on a slow link has four more packets. One that waits longer than a second sends two packets a second, until it is 4 s old. A gap of coverage that starts with a suspension erases the attachments after 4 s in place of 8.
-- **Left open.** The loss of all three detaches on a slow link [still shows](../../docs/known-issues.md#attachments-that-outlast-a-wake).
+- **Later.** A slow link now [confirms its detaches](short-lease-marks-slow-callee.md).
 - **Test.** `TestLostDetachDoesNotProlongTheTraceOfACall`.
