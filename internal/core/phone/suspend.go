@@ -47,7 +47,10 @@ func (p *Phone) Suspend(now clock.Time, subscription push.Subscription) error {
 // wake repeats that end.
 func (p *Phone) StopAwaitingReceipts(now clock.Time) {
 	if g := &p.registration; g.state == StateSuspending {
-		g.pushState.awaitsReceipts, g.pushState.detachTimer = false, min(g.pushState.detachTimer, now)
+		g.pushState.awaitsReceipts = false
+		if p.isDeparting() {
+			p.advanceDeparture(now)
+		}
 		p.Advance(now)
 	}
 }
