@@ -34,8 +34,8 @@ func TestStartErasesTheCallsThatAnEarlierReleaseSaved(t *testing.T) {
 	current, err := parseState(contents)
 	require.NoError(t, err)
 	require.False(t, bytes.Contains(current.Suspension.Record, callID))
-	const tokenAndResumptionSize, lostPortalsSize = 16 + 4 + 2 + 1 + 16 + 70, 2
-	tail := current.Suspension.Record[len(current.Suspension.Record)-lostPortalsSize-tokenAndResumptionSize:][:tokenAndResumptionSize]
+	const tokenAndResumptionSize, predecessorsSize, lostPortalsSize = 16 + 4 + 2 + 1 + 16 + 70, 1, 2
+	tail := current.Suspension.Record[len(current.Suspension.Record)-lostPortalsSize-predecessorsSize-tokenAndResumptionSize:][:tokenAndResumptionSize]
 	require.True(t, bytes.HasSuffix(previous.Suspension.Record, append(bytes.Clone(tail), 0)), "the push token and the resumption must stay")
 	previous.ShownCalls, previous.RecentRequests, previous.Suspension.Record = nil, nil, current.Suspension.Record
 	require.Equal(t, previous, current)
