@@ -267,12 +267,16 @@ func (c *Checker) finishReports() {
 			shownCalls[call.Callee] = append(shownCalls[call.Callee], call)
 		}
 	}
-	isJudged := make(map[*replay.Call]bool)
+	isJudged, connectedCalls := make(map[*replay.Call]bool), c.listConnectedCalls(unsettled)
 	for _, due := range unsettled {
 		call, evidence := c.listAttempts(&due)[0], []history.Event{}
 		if due.evidence.Kind == history.KindPush {
 			maxLag := c.getMaxPushLag(&due)
 			if slices.ContainsFunc(shownCalls[due.callee], func(other *replay.Call) bool { return c.isPushOf(&due.evidence, other, maxLag) }) {
+				continue
+			}
+			mayHaveReachedLeader := slices.ContainsFunc(c.listAttempts(&due), func(attempt *replay.Call) bool { return !isRefused(attempt) })
+			if !mayHaveReachedLeader && c.mayBePushOfQuery(&due.evidence, connectedCalls[due.callee]) {
 				continue
 			}
 			evidence = append(evidence, due.evidence)

@@ -1,0 +1,10 @@
+# The checker took the push of a query for a lost call
+
+- **Found by** the developers, in a run of a ninth of the crisis with a cut. It had one `lost-call` in 650,000 attempts.
+- **Symptom.** The callee had been awake in a call with a peer abroad since before the cut. Another member's attempt to it began 0.9 s before the repair, and ended as `unavailable`.
+  The push service accepted a push for the callee 0.3 s after the repair, and no report followed.
+- **Cause.** That attempt could not cross the cut, and an awake callee is pushed only 1 s after an invite has arrived. The peer's queries also request pushes, and the seventh was due then.
+  The history names every waiting attempt for a push, so the checker took it for proof that the refused one had reached its leader. This is inferred from the times, because a push does not show its cause.
+- **Fix.** A push proves nothing about refused attempts while a peer has a reason to query its recipient.
+- **Cost.** The checker misses a real loss of a refused attempt in that state. The deterministic simulation sees every commit, and does not.
+- **Tests.** `push-of-a-query-meets-a-refused-attempt.jsonl` failed before. Three variants of it must still fail: without the cut, after the peer has left, and with an attempt that was not refused.
