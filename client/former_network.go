@@ -57,8 +57,6 @@ func (p *Profile) readNetworkKeys() (*topology.Bootstrap, []ed25519.PublicKey, e
 
 // removeForeignLinks keeps the links whose signer is among networkKeys, or among the keys that the stored directory adds to them.
 func (p *Profile) removeForeignLinks(bootstrap *topology.Bootstrap, networkKeys []ed25519.PublicKey) error {
-	p.portalLinkMutex.Lock()
-	defer p.portalLinkMutex.Unlock()
 	record, _ := p.readPortalLinks() // The phone reports a record that it cannot read, and runs without links.
 	links := parsePortalLinks(record)
 	isForeign := func(link *portallink.Link) bool { return link.CheckSigner(networkKeys) != nil }
@@ -75,5 +73,11 @@ func (p *Profile) removeForeignLinks(bootstrap *topology.Bootstrap, networkKeys 
 	if !slices.ContainsFunc(links, isForeign) {
 		return nil
 	}
-	return p.writePortalLinks(slices.DeleteFunc(links, isForeign))
+	return p.changeNetworkRecords(func() error {
+		record, err := p.readPortalLinks()
+		if err != nil {
+			return err
+		}
+		return p.writePortalLinks(slices.DeleteFunc(parsePortalLinks(record), isForeign))
+	})
 }

@@ -39,8 +39,10 @@ func (p *Profile) AddPortalLink(text string) error {
 }
 
 func (p *Profile) addPortalLink(link *portallink.Link) error {
-	p.portalLinkMutex.Lock()
-	defer p.portalLinkMutex.Unlock()
+	return p.changeNetworkRecords(func() error { return p.insertPortalLink(link) })
+}
+
+func (p *Profile) insertPortalLink(link *portallink.Link) error {
 	directory, err := p.readDirectory()
 	if errors.Is(err, ErrNoBootstrap) {
 		directory, err = new(topology.Directory), p.installTrustAnchor(link)
@@ -84,9 +86,7 @@ func (p *Profile) installTrustAnchor(link *portallink.Link) error {
 
 // RemovePortalLinks deletes all portal links, so that the phone uses only listed portals.
 func (p *Profile) RemovePortalLinks() error {
-	p.portalLinkMutex.Lock()
-	defer p.portalLinkMutex.Unlock()
-	return p.storage.Remove(portalLinksFileName)
+	return p.changeNetworkRecords(func() error { return p.storage.Remove(portalLinksFileName) })
 }
 
 // CountPortalLinks returns the number of stored portal links.

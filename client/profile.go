@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,8 +24,6 @@ type Profile struct {
 	privateKey identity.PrivateKey
 	// home is that of the latest certificate that was read, or nil.
 	home atomic.Pointer[topology.Home]
-	// portalLinkMutex serializes this process's changes of portalLinksFileName and bootstrapFileName.
-	portalLinkMutex sync.Mutex
 }
 
 // ProfileOptions selects where and how a Profile is stored.
@@ -211,18 +208,19 @@ func (p *Profile) readHomeName() (region string, hasMembership bool, _ error) {
 }
 
 // InstallBootstrap stores the contents of a network's bootstrap file. The file decides whom the phone
-// trusts, so it must come from a trusted source. The phone keeps the portals that it knows, and adds those of the file. One that runs on
+// trusts, so it must come from a trusted source. The phone keeps the portals that it knows, unless the file revokes them, and adds those of the file.
+// One that runs on
 // a profile directory notices them within a second. Another network or authority takes effect at the next [Start]
 // or [Enroll], which deletes the former network's portal links, directory and saved route.
 func (p *Profile) InstallBootstrap(contents []byte) error {
-	p.portalLinkMutex.Lock()
-	defer p.portalLinkMutex.Unlock()
-	record, _ := p.readBootstrap() // The installation is the only repair of a record that cannot be read.
-	record, err := encodeBootstrapRecord(contents, record)
-	if err != nil {
-		return err
-	}
-	return p.storage.Write(bootstrapFileName, record)
+	return p.changeNetworkRecords(func() error {
+		record, _ := p.readBootstrap() // The installation is the only repair of a record that cannot be read.
+		record, err := encodeBootstrapRecord(contents, record)
+		if err != nil {
+			return err
+		}
+		return p.storage.Write(bootstrapFileName, record)
+	})
 }
 
 // VerifyBootstrap returns ErrWrongFile unless contents is a bootstrap file that the profile's network has signed. Such a file is safe to

@@ -76,7 +76,14 @@ func writeConditionally(storage Storage, name string, contents []byte, checkProf
 	if err := checkProfile(); err != nil {
 		return err
 	}
-	return storage.Write(name, contents)
+	err := storage.Write(name, contents) // A write that fails may have taken effect too.
+	// wipeMutex does not cover another process. Its wipe removes the key file first, so it either shows here or removes this record.
+	if checkErr := checkProfile(); errors.Is(checkErr, ErrProfileChanged) {
+		if _, keyErr := storage.Read(keyFileName); errors.Is(keyErr, fs.ErrNotExist) {
+			return errors.Join(checkErr, storage.Remove(name))
+		}
+	}
+	return err
 }
 
 // endConcurrentWrites returns when no call of writeConditionally that has already passed its check can still replace a record.

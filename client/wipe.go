@@ -117,7 +117,7 @@ func (d directoryStorage) eraseRecords() error {
 
 // eraseDataRecords erases the temporary files first, so that none becomes a record afterward.
 func (d directoryStorage) eraseDataRecords() error {
-	err := errors.Join(d.eraseTemporaryFiles(), d.Remove(ContactsRecord+".lock"))
+	err := errors.Join(d.eraseTemporaryFiles(), d.Remove(ContactsRecord+".lock"), d.Remove(networkLockFileName))
 	for _, name := range dataRecordNames {
 		err = errors.Join(err, d.eraseRecord(name))
 	}

@@ -32,5 +32,4 @@ file first, so that the phone does not create its state again.
 ## Left open
 
 Encryption replaces files, and does not overwrite their old blocks. Names, sizes and times stay visible. The passphrase is not
-erased from memory. An older copy of a record of the same profile is accepted. The comparison and the write are not atomic, so
-a write that is in progress during a wipe can leave that one record.
+erased from memory. An older copy of a record of the same profile is accepted.
