@@ -99,6 +99,7 @@ func completeHotlineConfig(command *cobra.Command, config *hotline.Config, flags
 	}
 	if flags.directory = standbyDirectory; standbyDirectory != "" {
 		if config.StandbyProfile, err = flags.unlockIfEncrypted(command); err == nil {
+			markKeyHolder(standbyDirectory)
 			_, err = config.StandbyProfile.ReadMembership()
 		}
 		if err != nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/client/contacts"
 	"github.com/vanterra/mist/internal/app/console"
+	"github.com/vanterra/mist/internal/app/hotline"
 	"github.com/vanterra/mist/internal/app/sourceaddress"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
@@ -62,6 +63,7 @@ func (f *phoneFlags) openProfile(command *cobra.Command) (*client.Profile, *cont
 	if err != nil {
 		return nil, nil, addSetupHint(err)
 	}
+	markKeyHolder(f.directory)
 	store, err := contacts.Open(profile)
 	return profile, store, addSetupHint(err)
 }
@@ -173,6 +175,11 @@ func runConsole(command *cobra.Command, flags *phoneFlags, config console.Config
 	if err != nil {
 		return err
 	}
+	go func() { // The console notices a wipe by itself only while its output is read.
+		if hotline.WaitForWipe(ctx, config.Phone) != nil {
+			cancel()
+		}
+	}()
 	err = console.Run(ctx, config, input)
 	return markFailure(errors.Join(err, output.GetError()))
 }

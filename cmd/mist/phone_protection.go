@@ -68,9 +68,14 @@ func wipeProfile(command *cobra.Command, directory string, isConfirmed bool) err
 			return err
 		}
 	}
+	hasKeyHolder := watchKeyHolders(directory)
+	message := "Closed the running phone. Its program may have the key in memory until it exits."
+	if hasKeyHolder() {
+		message = "Stopped the running phone."
+	}
 	err := client.WipeProfile(client.ProfileOptions{Directory: directory})
-	if errors.Is(err, client.ErrProfileInUse) && waitUntilUnlocked(directory) {
-		fmt.Fprintln(command.OutOrStdout(), "Stopped the running phone.")
+	if errors.Is(err, client.ErrProfileInUse) && waitUntilReleased(directory, hasKeyHolder) {
+		fmt.Fprintln(command.OutOrStdout(), message)
 		// The lock's holder may have been an import that had not written anything yet.
 		if err := client.WipeProfile(client.ProfileOptions{Directory: directory}); err != nil && !errors.Is(err, client.ErrNoIdentity) {
 			return markFailure(err)
@@ -92,12 +97,12 @@ func wipeProfile(command *cobra.Command, directory string, isConfirmed bool) err
 	return nil
 }
 
-// waitUntilUnlocked reports whether the phone that runs on a wiped profile has released its directory in time.
-func waitUntilUnlocked(directory string) bool {
+// waitUntilReleased reports whether the phone that runs on a wiped profile has released its directory in time, and hasKeyHolder has become false.
+func waitUntilReleased(directory string, hasKeyHolder func() bool) bool {
 	deadline := time.Now().Add(10 * timing.WipeCheckInterval)
 	for time.Now().Before(deadline) {
-		if lock, err := textfile.LockDirectory(directory); err == nil {
-			return lock.Close() == nil
+		if lock, err := textfile.LockDirectory(directory); err == nil && lock.Close() == nil && !hasKeyHolder() {
+			return true
 		}
 		time.Sleep(timing.WipeCheckInterval / 10)
 	}

@@ -116,13 +116,25 @@ func (s *session) removeContact(_ context.Context, request *request) error {
 	return s.Contacts.Edit(func(book *contacts.Book) error { return book.Remove(request.Name) })
 }
 
+// getLastCaller prefers the caller of a call in progress to one who was missed since.
+func (s *session) getLastCaller() client.Peer {
+	for _, call := range slices.Backward(s.calls) {
+		if call.isIncoming {
+			return call.GetPeer()
+		}
+	}
+	return s.lastCaller
+}
+
 func (s *session) setBlocked(_ context.Context, request *request) error {
 	isBlocked := request.Command == "block"
-	if request.Peer == "" && isBlocked && s.lastCaller.IsWithheld {
-		return errors.New("the last caller withheld the caller ID; \"withheld refuse\" ignores all such calls")
-	}
-	if request.Peer == "" && isBlocked && !s.lastCaller.Address.IsZero() {
-		request.Peer = s.lastCaller.Address.String()
+	if caller := s.getLastCaller(); request.Peer == "" && isBlocked {
+		if caller.IsWithheld {
+			return errors.New("the last caller withheld the caller ID; \"withheld refuse\" ignores all such calls")
+		}
+		if !caller.Address.IsZero() {
+			request.Peer = caller.Address.String()
+		}
 	}
 	address, err := s.resolvePeer(request)
 	if err != nil {
@@ -131,6 +143,7 @@ func (s *session) setBlocked(_ context.Context, request *request) error {
 	if err := s.Contacts.Edit(func(book *contacts.Book) error { return book.SetBlocked(address, isBlocked) }); err != nil {
 		return err
 	}
+	request.resolvedPeer = address
 	for _, call := range s.calls {
 		if isBlocked && call.GetPeer().Address.HasSameKey(address) {
 			call.endNow()

@@ -39,7 +39,7 @@ type session struct {
 	calls       []*trackedCall
 	callNotices chan callNotice
 	callCount   int
-	// lastCaller is the peer of the last incoming call.
+	// lastCaller is the peer of the last incoming or missed call.
 	lastCaller client.Peer
 	// lastCallee is the peer of the last outgoing call, unless that withheld the caller ID.
 	lastCallee client.Address
@@ -74,8 +74,7 @@ func Run(ctx context.Context, config Config, input LineReader) error {
 	for !s.isQuitting && ctx.Err() == nil {
 		statusChanged := s.reportStatus()
 		if errors.Is(s.status.Err, client.ErrProfileChanged) {
-			exitErr = s.status.Err // The phone has closed itself.
-			break
+			break // The phone has closed itself.
 		}
 		s.reportCalls()
 		// Commands wait for a login, so that a script need not, but not for a network that is down.
@@ -119,6 +118,10 @@ func Run(ctx context.Context, config Config, input LineReader) error {
 		s.finishCommand(<-s.results)
 	}
 	s.reportCalls()
+	if status, _ := s.Phone.GetStatus(); errors.Is(status.Err, client.ErrProfileChanged) {
+		s.reportStatus()
+		exitErr = status.Err
+	}
 	return errors.Join(exitErr, err)
 }
 

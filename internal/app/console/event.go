@@ -129,6 +129,8 @@ func (s *session) emitReply(request *request, err error) {
 	reply := &event{Event: eventOK, Command: request.Command, ID: request.ID}
 	if err != nil {
 		reply.Event, reply.Message = eventError, err.Error()
+	} else if !request.resolvedPeer.IsZero() {
+		reply.Address, reply.Contact = request.resolvedPeer, s.Contacts.GetBook().FindName(request.resolvedPeer)
 	}
 	s.emit(reply)
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/config/safetext"
 )
 
@@ -35,6 +36,8 @@ type request struct {
 	PublicKey   string  `json:"p256dh"`
 	AuthSecret  string  `json:"auth"`
 
+	// resolvedPeer, if set, is named in the reply.
+	resolvedPeer client.Address
 	// handleSuccess, if set, runs on the session's goroutine after the part that waits for the network.
 	handleSuccess func()
 }

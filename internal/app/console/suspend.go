@@ -44,9 +44,7 @@ func (s *session) showVAPIDKey(context.Context, *request) error {
 
 // reportMissedCall acknowledges the report only if the output has taken it.
 func (s *session) reportMissedCall(report client.CallReport) {
-	if len(s.calls) == 0 { // During a call, "block" means its peer.
-		s.lastCaller = report.Caller
-	}
+	s.lastCaller = report.Caller
 	missed := s.newPeerEvent(eventMissed, report.Caller)
 	missed.CallID, missed.Time, missed.State = report.ID, report.Time.UTC(), string(report.State)
 	if s.emitReliably(missed) {

@@ -46,7 +46,8 @@ func formatEvent(e *event) string {
 		return "Your membership was renewed."
 	case eventOK:
 		return map[string]string{
-			"add": "Added.", "remove": "Removed.", "block": "Blocked.", "unblock": "Unblocked.", "withheld": "Saved.", "callers": "Saved.", "callback": "The hotline will call you back.",
+			"add": "Added.", "remove": "Removed.", "withheld": "Saved.", "callers": "Saved.", "callback": "The hotline will call you back.",
+			"block": "Blocked " + formatPeer(e), "unblock": "Unblocked " + formatPeer(e),
 			"add-portals": "Added.", "remove-portals": "Removed.",
 		}[e.Command]
 	case eventError:

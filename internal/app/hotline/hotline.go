@@ -167,11 +167,11 @@ func (h *Hotline) Run(parent context.Context) error {
 	defer cancel(nil)
 	goroutines.Go(func() { h.writeContinuously(ctx) })
 	goroutines.Go(func() { h.reloadPolicyContinuously(ctx) })
-	goroutines.Go(func() { cancel(waitForWipe(ctx, h.phone)) })
+	goroutines.Go(func() { cancel(WaitForWipe(ctx, h.phone)) })
 	if h.standbyPhone != nil {
 		h.refreshProfiles()
 		goroutines.Go(func() { h.refreshContinuously(ctx) })
-		goroutines.Go(func() { cancel(waitForWipe(ctx, h.standbyPhone)) })
+		goroutines.Go(func() { cancel(WaitForWipe(ctx, h.standbyPhone)) })
 	}
 	err := h.runRoles(ctx, &goroutines)
 	if parent.Err() != nil {
@@ -188,8 +188,8 @@ func (h *Hotline) Close() error {
 	return errors.Join(h.phone.Close(), h.standbyPhone.Close())
 }
 
-// waitForWipe returns the error of a phone that has closed because its profile is gone, or nil at the end of ctx.
-func waitForWipe(ctx context.Context, phone *client.Phone) error {
+// WaitForWipe returns the error of a phone that has closed because its profile is gone, or nil at the end of ctx.
+func WaitForWipe(ctx context.Context, phone *client.Phone) error {
 	for {
 		status, changed := phone.GetStatus()
 		if errors.Is(status.Err, client.ErrProfileChanged) {
