@@ -36,5 +36,5 @@ The rows also lengthen the time between checkpoints by 1 s for each 512, and rep
 
 - Before `submit` succeeds, a group without a quorum or without the list may admit the member.
 - A member that is cut off from its group enforces only what it has. It is not ready.
-- A seized lighthouse can falsely announce its group's commit, and a seized spine or relay can deceive a `submit` at a lower level.
+- A seized lighthouse can announce its group's commit [once another member has stored the list](bugs/seized-router-confirmed-a-list.md).
 - A group that has lost its disks and its lists depends on the list that it downloads next.

@@ -7,6 +7,9 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
+// minWitnessCount keeps one seized router from confirming a list.
+const minWitnessCount = 2
+
 // listCommit records the commits of the revocation lists that this router has held. A neighbor's report counts only if it has heldDigest.
 type listCommit struct {
 	heldDigest document.Digest
@@ -77,37 +80,70 @@ func (d *Distributor) reportsGlobalCommit(n *neighbor) bool {
 	}
 }
 
+// confirmation counts the routers that speak for one lighthouse group, or for all groups that they reach.
+type confirmation struct {
+	connectedCount int
+	// committedCount routers report the commit of the held list, and holderCount have stored that list.
+	committedCount, holderCount int
+}
+
+func (c confirmation) addRouter(isConnected, hasList, isCommitted bool) confirmation {
+	if isConnected {
+		c.connectedCount++
+	}
+	if hasList {
+		c.holderCount++
+	}
+	if hasList && isCommitted {
+		c.committedCount++
+	}
+	return c
+}
+
+// isConfirmedByGroup needs a second member with the list, because only the leader knows of the commit, and any member can claim to lead.
+func (c confirmation) isConfirmedByGroup() bool {
+	return c.committedCount > 0 && c.holderCount >= minWitnessCount
+}
+
+// isConfirmedByNeighbors takes the report of one router only if no other is connected.
+func (c confirmation) isConfirmedByNeighbors() bool {
+	return c.committedCount > 0 && c.committedCount >= min(c.connectedCount, minWitnessCount)
+}
+
 func (d *Distributor) updateListCommit() {
 	if d.isHeldListCommitted() {
 		return
 	}
-	// Each lighthouse speaks for its group, and any router of another level for all groups that it reaches.
 	type source struct {
 		home  topology.Home
 		group topology.GroupID
 	}
 	self, commit, heldVersion := &d.view.Self, &d.listCommit, d.documents[topology.KindRevocations].Version
-	hasCommitted, isReachable := map[source]bool{}, map[topology.Home]bool{self.Home: self.Level >= topology.Spine}
+	confirmations, isReachable := map[source]confirmation{}, map[topology.Home]bool{self.Home: self.Level >= topology.Spine}
 	if d.enforcer != nil {
-		hasCommitted[source{self.Home, self.Group}] = d.enforcer.GetCommittedListVersion() == heldVersion
+		confirmations[source{self.Home, self.Group}] = confirmation{}.addRouter(true, true, d.enforcer.GetCommittedListVersion() == heldVersion)
 	}
+	var global confirmation
 	for _, n := range d.neighbors {
 		key, hasSameList := source{home: n.router.Home}, n.reported.ListDigest == commit.heldDigest
 		if n.router.Level == topology.Lighthouse {
 			key.group = n.router.Group
 		}
 		if d.reportsLocalCommit(n) {
-			hasCommitted[key] = hasCommitted[key] || hasSameList && n.reported.CommittedListVersion == heldVersion
+			confirmations[key] = confirmations[key].addRouter(n.isConnected, hasSameList, n.reported.CommittedListVersion == heldVersion)
 			isReachable[key.home], commit.newest = isReachable[key.home] || n.isConnected, max(commit.newest, n.reported.CommittedListVersion)
 		}
-		if d.reportsGlobalCommit(n) && hasSameList && n.reported.IsListCommitted {
-			commit.everywhere = heldVersion
+		if d.reportsGlobalCommit(n) {
+			global = global.addRouter(n.isConnected, hasSameList, n.reported.IsListCommitted)
 		}
 	}
+	if global.isConfirmedByNeighbors() {
+		commit.everywhere = heldVersion
+	}
 	var all, reachable []uint64
-	for key, isCommitted := range hasCommitted {
+	for key, reports := range confirmations {
 		var version uint64
-		if isCommitted {
+		if key.group != 0 && reports.isConfirmedByGroup() || key.group == 0 && reports.isConfirmedByNeighbors() {
 			version = heldVersion
 		}
 		all = append(all, version)
