@@ -186,7 +186,8 @@ func (l *loader) readSuccessor(name string, working *Bundle, now time.Time) (*Bu
 }
 
 // takeOverFrom checks that b may replace working. It then erases the epochs that working has erased, because
-// a bundle may have been signed long before it is installed.
+// a bundle may have been signed long before it is installed. It keeps all others: the authority erases by its wall clock, which
+// may be far ahead of the epochs under which the group seals.
 func (b *Bundle) takeOverFrom(working *Bundle, now time.Time) error {
 	err := b.record.checkSuccession(working.record)
 	if err == nil && !b.hasSameCredentials(working) {
@@ -195,8 +196,16 @@ func (b *Bundle) takeOverFrom(working *Bundle, now time.Time) error {
 	if err != nil {
 		return err
 	}
+	held := working.contents.ListSecrets()
+	defer clear(held)
 	for index := range b.contents.Secrets {
-		b.contents.Secrets[index].Ratchet(working.contents.Secrets[0].Epoch)
+		secret := &b.contents.Secrets[index]
+		for heldIndex := range held {
+			if held[heldIndex].Generation == secret.Generation && held[heldIndex].ExchangeSeed == secret.ExchangeSeed {
+				*secret = held[heldIndex]
+			}
+		}
+		secret.Ratchet(working.contents.Secrets[0].Epoch)
 	}
 	b.hasUnsavedRatchet = working.hasUnsavedRatchet
 	return nil
