@@ -39,6 +39,16 @@ func (m *Mesh) Forward(route node.Route, class wire.Class, deadline clock.Time, 
 	return m.sendFrame(&route, class, deadline, payload)
 }
 
+// findUpdatedSibling returns a sibling that reaches destination, or nil. destination is not in this router's view, so it may have been added
+// by an update that this router could not store. A sibling with an earlier view is no choice, because it may reach a revoked router.
+func (m *Mesh) findUpdatedSibling(now clock.Time, destination node.Destination, policy node.Policy) *peer {
+	if destination.Level >= m.self.Level { // The refusal of an upward frame makes its phone choose another group.
+		return nil
+	}
+	mustAvoid := func(p *peer) bool { return !m.currentMembers[p.router.ID] || m.startedAfterConfirmation(p) }
+	return m.findSibling(&group{destination: destination}, &criteria{now, policy, mustAvoid})
+}
+
 // handleSiblingFrame returns false unless frame, which p has sent, is a cost table or a detour.
 func (m *Mesh) handleSiblingFrame(p *peer, frame *node.Frame) bool {
 	payload := codec.SkipOptions(frame.Payload)

@@ -59,12 +59,22 @@ func (g *group) hasOutgoingKeyBeyond(keys handle.Generations) bool {
 	return slices.ContainsFunc(g.members, func(other *peer) bool { return keys.LacksOutgoingKey(other.status.Keys) })
 }
 
+// judgeSiblings must follow each change of this router's keys. In a group of two, no other member shows that the sibling is behind.
+func (m *Mesh) judgeSiblings() {
+	for _, p := range m.peers {
+		if m.self.IsSibling(p.router) {
+			m.judgeMember(m.groups[node.GetDestination(p.router)], p)
+		}
+	}
+}
+
 // judgeMember probes member if its isBehind changes. One that has every update of this router has missed no rotation,
 // whatever generations a seized sibling advertises.
 func (m *Mesh) judgeMember(g *group, member *peer) {
 	id, keys := member.router.ID, member.status.Keys
+	isBehindSibling := m.self.IsSibling(member.router) && keys.IsBehind(m.status.Keys)
 	isBehind := m.joinedMembers[id] && g.hasOutgoingKeyBeyond(keys) ||
-		!m.currentMembers[id] && slices.ContainsFunc(g.members, func(other *peer) bool { return keys.IsBehind(other.status.Keys) })
+		!m.currentMembers[id] && (isBehindSibling || slices.ContainsFunc(g.members, func(other *peer) bool { return keys.IsBehind(other.status.Keys) }))
 	if isBehind != member.isBehind {
 		member.isBehind = isBehind
 		m.sendProbe(member)

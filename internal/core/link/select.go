@@ -123,7 +123,7 @@ func (m *Mesh) SelectRoute(destination node.Destination, policy node.Policy) (no
 func (m *Mesh) selectHop(destination node.Destination, policy node.Policy) selectedNextHop {
 	g, now := m.groups[destination], m.GetTime()
 	if g == nil {
-		return selectedNextHop{}
+		return selectedNextHop{sibling: m.findUpdatedSibling(now, destination, policy)}
 	}
 	if policy == node.SelectAlternate {
 		m.searchForFailures(m.GetTime(), g.members[0])

@@ -37,7 +37,11 @@ type advertiser struct {
 // SetStatus implements node.Network. A change is written to every neighbor at once.
 func (m *Mesh) SetStatus(status node.Status) {
 	if status != m.status {
+		hasNewKeys := status.Keys != m.status.Keys
 		m.status = status
+		if hasNewKeys {
+			m.judgeSiblings()
+		}
 		m.probeAllLinks()
 	}
 }

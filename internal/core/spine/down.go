@@ -28,7 +28,8 @@ func (s *Spine) forwardDown(now clock.Time, frame *node.Frame, down *wire.Down) 
 	}
 	// The relay has admitted the registration that released an invite with wire.FlagRegistered.
 	isNewCall := frame.Class == wire.ClassInvite && !down.Flags.Has(wire.FlagRegistered)
-	if isNewCall && !s.regionGates[phone.group].Admit(now, admission.Request{Priority: wire.PriorityNewCall, Cost: 1}) {
+	// A region that only a sibling knows has no gate.
+	if gate := s.regionGates[phone.group]; isNewCall && gate != nil && !gate.Admit(now, admission.Request{Priority: wire.PriorityNewCall, Cost: 1}) {
 		s.Metrics.CountDrop("region_overload")
 		return
 	}
