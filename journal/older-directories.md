@@ -21,7 +21,7 @@ The phone merges the revocations of its directory and of all its bootstrap files
 It verifies an older directory with the authorities that it trusts now.
 
 Whatever the authority cannot attribute counts for all members: a revoked router that has left the topology, an overflow of the list of portals, the history before the first publication of this release,
-and the versions for which a recovery has no directory. A directory without the field permits no return. In a staged rotation the seized key stays active after the revocation, so its replacement counts again.
+and the versions for which a recovery has no directory. Keys that are replaced because of a wrong clock count as revoked too. A directory without the field permits no return. In a staged rotation the seized key stays active after the revocation, so its replacement counts again.
 
 A portal link has no revocations, so it keeps its period of 24 hours.
 
