@@ -40,38 +40,54 @@ func smoothRate(average, sample float64, elapsed, timeConstant time.Duration) fl
 	return average + (sample-average)*min(float64(elapsed)/float64(timeConstant), 1)
 }
 
-// addInterval takes an interval that has lasted for elapsed.
-func (d *detector) addInterval(settings *settings, ended *interval, elapsed time.Duration, isLimiting bool) {
+// addInterval takes an interval that has lasted for elapsed. nextDelay is that of the request which has ended it.
+func (d *detector) addInterval(settings *settings, ended *interval, elapsed, nextDelay time.Duration, isLimiting bool) {
 	admittedRate, delay := ended.admittedCost/elapsed.Seconds(), ended.delaySum/time.Duration(ended.sampleCount)
 	// A backlog and its retransmissions arrive in one burst, whereas a surge continues.
 	isSurge := min(d.recentRate, admittedRate) > surgeFactor*max(d.usualRate, minUsualRate)
 	d.recentRate = smoothRate(d.recentRate, admittedRate, elapsed, recentRateTime)
 	d.usualRate = max(smoothRate(d.usualRate, admittedRate, elapsed, usualRateTime), minUsualRate)
 	d.delay, d.delayGrowth = delay, float64(delay-d.delay)/float64(elapsed)
-	if delay <= settings.target+d.idleDelay {
+	// An interval that ends with a stall has a low delay, but shows no capacity.
+	endsWithStall := elapsed > 2*timing.AdmissionInterval && nextDelay > settings.target+timing.AdmissionTolerance
+	if delay <= settings.target+d.idleDelay && !endsWithStall {
 		d.carriedRate = d.recentRate
 	}
 
-	excess := ended.minDelay - settings.target - timing.AdmissionTolerance
+	tolerance := timing.AdmissionTolerance
+	if settings.areCPUsFull {
+		tolerance = min(d.idleDelay+timing.FullCPUTolerance, tolerance)
+	}
+	excess := ended.minDelay - settings.target - tolerance
 	if !isLimiting && excess <= 0 {
 		d.idleDelay += time.Duration(idleDelayGrowth * float64(elapsed))
 	}
 	d.idleDelay = min(d.idleDelay, ended.minDelay, timing.AdmissionTolerance)
 
 	isDraining := d.delayGrowth < 0 && (delay-settings.target).Seconds() < -d.delayGrowth*timing.MaxBacklogDrainTime.Seconds()
+	// A starved router runs rarely, and its input has waited throughout. A gap between sparse requests shows nothing beyond their wait.
+	observedTime := min(elapsed, timing.AdmissionInterval+nextDelay)
+	detectionTime := settings.getDetectionTime(ended.minDelay)
 	switch {
 	case excess <= 0:
 		d.standingTime = 0
-	case isDraining && excess < timing.OverloadDetectionTime: // Behind a longer delay no call rings in time, and a fall may be noise.
-		d.standingTime = max(d.standingTime-timing.AdmissionInterval, 0)
+	case isDraining && excess < timing.MaxStallDelay: // Behind a longer delay no call rings in time, and a fall may be noise.
+		d.standingTime = max(d.standingTime-observedTime, 0)
 	default:
-		d.standingTime = min(d.standingTime+timing.AdmissionInterval, settings.getDetectionTime())
+		d.standingTime = min(d.standingTime+observedTime, settings.getDetectionTime(0))
 	}
-	d.isOverloaded = excess > 0 && !isDraining && (isSurge || d.standingTime >= settings.getDetectionTime())
+	d.isOverloaded = excess > 0 && !isDraining && (isSurge && !settings.isLastResort || d.standingTime >= detectionTime)
 }
 
 // estimateCapacity returns the first estimate of an overload. The growth of the delay would be no measure, because a stall or one busy
 // router among several distorts it.
-func (d *detector) estimateCapacity() float64 {
-	return min(d.recentRate, max(capacityHeadroom*d.usualRate, d.carriedRate))
+func (d *detector) estimateCapacity(settings *settings) float64 {
+	switch {
+	case settings.isEager:
+		return min(d.recentRate, max(capacityHeadroom*d.usualRate, d.carriedRate))
+	case settings.areCPUsFull: // The recent rate includes the retransmissions that the delay has caused.
+		return max(min(d.recentRate, d.usualRate), d.carriedRate)
+	default: // After a stall, the recent rate is far below the capacity.
+		return max(min(d.recentRate, capacityHeadroom*d.usualRate), d.carriedRate)
+	}
 }

@@ -10,19 +10,25 @@
 //   - A relay of a region with a home watches the delay that only the home or only the core has, with a target of 50 ms.
 //   - A regional lighthouse has an [UplinkGate] for the invites that leave its region.
 //   - A spine watches itself, with a target of 66 ms. It refuses registrations and invites. Its sources are regions.
-//   - A spine watches each lighthouse group, with a target of 66 ms. It refuses that group's registrations and invites.
-//   - A lighthouse watches each other group, with a target of 66 ms. It refuses invites to that group.
+//   - A spine watches each lighthouse group, with a target of 66 ms. It refuses that group's registrations by the leader's
+//     delay, and the invites of its members by the best member's.
+//   - A lighthouse watches each other group and its leader, with a target of 66 ms. It refuses invites to that group.
 //   - A lighthouse watches itself, with a target of 132 ms. It refuses registrations and invites.
 //   - A spine watches each region's uplink, and its relays beyond 66 ms, with a target of 20 ms. It silently drops the
 //     invites to it that no registration has released.
 //
-// A group's delay is that of its best member, so nothing is refused while one member can take the work. A spine
+// A group's delay is that of its best member, so nothing is refused while one member can take the work. A [Gate] for work that needs
+// the leader takes the leader's delay if that is higher, and ends its limit at a handover. A spine
 // reports its own delay plus that of its fastest lighthouse group's leader, scaled by each region's share of its work. The
 // backlogs of a disk and of the push gateways have bounds in the packages registry and push.
 //
-// A limiter starts once its delay has been 50 ms above the target for 1 s without draining, or at once in a surge. That of an uplink, or of a
-// router whose own CPUs are full, waits only 100 ms. It admits at the rate that holds the delay at the target, and stops 2 s after its last refusal.
-// No priority is limited below the cost of 20 calls between awake phones a second.
+// A limiter starts once its delay has been 50 ms above the target for 1 s without draining, or above 1 s for 300 ms, or at once in a surge.
+// That of an uplink waits only 100 ms. So does that of a portal whose CPUs are full, which also tolerates only 4 ms. A lighthouse's own limiter
+// is the last resort, and waits 3 s unless its delay exceeds 1 s.
+//
+// A limiter admits at the rate that holds the delay at the target, and stops 2 s after its last refusal. It never limits admitted calls or
+// background work below the cost of 20 calls between awake phones a second. That floor is 3 for new calls, except on an uplink,
+// because 1,000 portals may share one bottleneck.
 //
 // # Priorities
 //

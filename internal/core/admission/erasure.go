@@ -33,6 +33,15 @@ func (l *Limiter) Advance(now clock.Time) clock.Time {
 	return resetIfIdle(now, l.interval.start, l, func() Limiter { return Limiter{settings: l.settings} })
 }
 
+// Advance erases an idle Gate, and returns when to call it again.
+func (g *Gate) Advance(now clock.Time) clock.Time {
+	next := g.Limiter.Advance(now)
+	if next == clock.Never {
+		g.leader = 0 // It dates the last request.
+	}
+	return next
+}
+
 // Advance erases the idle gates, and returns when to call it again.
 func (g Gates) Advance(now clock.Time) clock.Time {
 	next := clock.Never

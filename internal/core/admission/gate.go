@@ -15,6 +15,10 @@ type Gate struct {
 	network  node.Network
 	members  []topology.RouterID
 	getDelay DelayFunc
+	// ignoresLeader is set if any member can serve the work.
+	ignoresLeader bool
+	// leader is the last known one, whose capacity the Limiter estimates.
+	leader topology.RouterID
 }
 
 // DelayFunc selects the delay of a neighbor by which a Gate decides.
@@ -36,6 +40,15 @@ func NewGates(network node.Network, view *topology.View, level topology.Level, t
 	return newGates(network, view, level, NewLimiter(target), getDelay)
 }
 
+// NewMemberGates is NewGates for work that needs no leader.
+func NewMemberGates(network node.Network, view *topology.View, level topology.Level, target time.Duration, getDelay DelayFunc) Gates {
+	gates := NewGates(network, view, level, target, getDelay)
+	for _, gate := range gates {
+		gate.ignoresLeader = true
+	}
+	return gates
+}
+
 // NewGatesAcrossUplink is NewGates for neighbors at the other end of a region's uplink.
 func NewGatesAcrossUplink(network node.Network, view *topology.View, level topology.Level, getDelay DelayFunc) Gates {
 	return newGates(network, view, level, newUplinkLimiter(), getDelay)
@@ -49,11 +62,27 @@ func newGates(network node.Network, view *topology.View, level topology.Level, l
 			continue
 		}
 		if gates[neighbor.Group] == nil {
-			gates[neighbor.Group] = &Gate{Limiter: new(*limiter), network: network, getDelay: getDelay}
+			gates[neighbor.Group] = &Gate{Limiter: new(*limiter), network: network, getDelay: getDelay, ignoresLeader: level != topology.Lighthouse}
 		}
 		gates[neighbor.Group].members = append(gates[neighbor.Group].members, neighbor.ID)
 	}
 	return gates
+}
+
+// InheritLimits continues the limits of previous, the gates of the last view, and returns g.
+func (g Gates) InheritLimits(previous Gates) Gates {
+	for group, gate := range g {
+		gate.InheritLimit(previous[group])
+	}
+	return g
+}
+
+// InheritLimit continues the limit of previous, which may be nil, and returns g.
+func (g *Gate) InheritLimit(previous *Gate) *Gate {
+	if g != nil && previous != nil {
+		g.Limiter, g.leader = previous.Limiter, previous.leader
+	}
+	return g
 }
 
 // GetDelay returns the lowest delay among the members to which the network sends. The backlog for a
@@ -78,14 +107,15 @@ func isAvoided(peer node.Peer) bool {
 	return peer.Stalling || peer.IsTooNarrow || peer.LossRate > node.LossyRate
 }
 
-// getLeaderDelay returns zero for a group without a leader.
-func (g *Gate) getLeaderDelay() time.Duration {
+// findLeader returns zeros for a group without a leader.
+func (g *Gate) findLeader() (leader topology.RouterID, delay time.Duration) {
 	for _, member := range g.members {
-		if peer := g.network.GetPeer(member); peer.Leader && peer.Healthy {
-			return peer.QueueDelay
+		// A deposed leader may not know it yet.
+		if peer := g.network.GetPeer(member); peer.Leader && peer.Healthy && (leader == 0 || peer.QueueDelay < delay) {
+			leader, delay = member, peer.QueueDelay
 		}
 	}
-	return 0
+	return leader, delay
 }
 
 // GetMinDelay returns the delay of the fastest group. It is high only if all groups are slow. Every call needs a leader, so idle
@@ -93,12 +123,20 @@ func (g *Gate) getLeaderDelay() time.Duration {
 func (g Gates) GetMinDelay() time.Duration {
 	delay := timing.FrameLifetime
 	for _, gate := range g {
-		delay = min(delay, max(gate.GetDelay(), gate.getLeaderDelay()))
+		_, leaderDelay := gate.findLeader()
+		delay = min(delay, max(gate.GetDelay(), leaderDelay))
 	}
 	return delay
 }
 
-// Admit decides on one request by the group's delay.
+// Admit decides on one request by the group's delay, or by its leader's if that is higher. The limit ends with that leadership.
 func (g *Gate) Admit(now clock.Time, request Request) bool {
-	return g.Limiter.Admit(now, g.GetDelay(), request)
+	if g.ignoresLeader {
+		return g.Limiter.Admit(now, g.GetDelay(), request)
+	}
+	leader, leaderDelay := g.findLeader()
+	if leader != 0 && leader != g.leader {
+		*g.Limiter, g.leader = Limiter{settings: g.settings}, leader
+	}
+	return g.Limiter.Admit(now, max(g.GetDelay(), leaderDelay), request)
 }

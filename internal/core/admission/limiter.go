@@ -21,9 +21,15 @@ const (
 	// far too low. It then grows quadratically, up to maxIncreaseGain.
 	accelerationTime = 2 * time.Second
 	maxIncreaseGain  = 0.15
-	// minRate, in calls per second, is one call per interval: the least from which the controller can learn
-	// anything. It is never refused at any priority.
+	// While less than minRateShare of the estimate is admitted, the delay says nothing about the estimate.
+	minRateShare = 0.1
+	// minRate, in calls per second, is one call per interval. Admitted calls and background work are never refused below it.
 	minRate = float64(time.Second / timing.AdmissionInterval)
+	// minSharedCapacity bounds the estimate of a limiter that is one of many before a bottleneck. With minRate, 1,000 portals
+	// would admit more than the design load.
+	minSharedCapacity = 3
+	// maxStep bounds the time for which one interval changes the estimate. A longer one is an idle period.
+	maxStep = time.Second / 2
 	// minBucketDepth, in calls, keeps the thresholds of heavy and light senders apart at low rates.
 	minBucketDepth = 30
 	// bucketHeadroom times the depth lets the bursts of a load below the rate pass, because a heavy sender leaves three quarters of the depth unused.
@@ -55,6 +61,8 @@ type Limiter struct {
 	capacity, rate float64
 	// increaseTime is for how long the delay has been within the target, less the time in which jitter has exceeded it.
 	increaseTime time.Duration
+	foreignDelay foreignDelay
+	drainBudget  drainBudget
 
 	tokens      float64
 	refillTime  clock.Time
@@ -71,16 +79,34 @@ type settings struct {
 	target, maxStormDelay time.Duration
 	// maxJitter is the excess over target that may be noise, and so does not end the acceleration of the capacity estimate.
 	maxJitter time.Duration
+	// minHeadroom is by how much the delay must be below target for that acceleration. The increase is increaseGain times the
+	// relative headroom to the power of increaseExponent.
+	minHeadroom      time.Duration
+	increaseExponent float64
+	// minCapacity bounds the capacity estimate.
+	minCapacity float64
 	// isEager is set if the resource has no room to wait and see whether a backlog drains.
 	isEager bool
+	// areCPUsFull is set while the router's CPUs have no idle time.
+	areCPUsFull bool
+	// isLastResort is set if other limiters refuse on behalf of the resource first.
+	isLastResort bool
+	// isYielding is set while logins wait at another limiter, which then raises the shared delay on purpose.
+	isYielding bool
 }
 
 // getDetectionTime returns for how long an intolerable delay may stand.
-func (s *settings) getDetectionTime() time.Duration {
-	if s.isEager {
+func (s *settings) getDetectionTime(delay time.Duration) time.Duration {
+	switch {
+	case s.isEager || s.areCPUsFull:
 		return timing.EagerDetectionTime
+	case delay >= timing.MaxStallDelay:
+		return timing.LongDelayDetectionTime
+	case s.isLastResort:
+		return timing.LastResortDetectionTime
+	default:
+		return timing.OverloadDetectionTime
 	}
-	return timing.OverloadDetectionTime
 }
 
 type decision struct {
@@ -99,18 +125,36 @@ type interval struct {
 }
 
 // NewLimiter returns a limiter that holds the delay of CPUs at target.
+//
+// A CPU's delay stays low until it is nearly full, and retransmissions then add to its load. The estimate therefore approaches
+// the target slowly.
 func NewLimiter(target time.Duration) *Limiter {
-	return &Limiter{settings: settings{target: target, maxStormDelay: timing.MaxStormDelay}}
+	return &Limiter{settings: settings{
+		target: target, maxStormDelay: timing.MaxStormDelay, minHeadroom: target * 3 / 4, minCapacity: minSharedCapacity, increaseExponent: 3,
+	}}
+}
+
+// NewLastResortLimiter returns the limiter of a router for which the portals and spines refuse first. Its own refusals waste their
+// work and reach the caller late, so it starts only once theirs have had time to take effect.
+func NewLastResortLimiter(target time.Duration) *Limiter {
+	limiter := NewLimiter(target)
+	limiter.isLastResort = true
+	return limiter
 }
 
 // newUplinkLimiter returns a limiter for the delay of an uplink. It starts early, because the buffer of a network is too short to
 // wait in. Its target does not rise for logins, because calls share their delay.
 func newUplinkLimiter() *Limiter {
-	return &Limiter{settings: settings{target: timing.UplinkAdmissionTarget, maxJitter: timing.AdmissionTolerance, isEager: true}}
+	return &Limiter{settings: settings{
+		target: timing.UplinkAdmissionTarget, maxJitter: timing.AdmissionTolerance, minCapacity: minRate, isEager: true, increaseExponent: 1,
+	}}
 }
 
 // SetCPUsFull makes the limiter start early while the router's CPUs have no idle time. They cannot drain a backlog, and its retransmissions would add to it.
-func (l *Limiter) SetCPUsFull(areFull bool) { l.isEager = areFull }
+func (l *Limiter) SetCPUsFull(areFull bool) { l.areCPUsFull = areFull }
+
+// SetLoginBacklog tells the limiter whether logins wait at any limiter before the same bottleneck.
+func (l *Limiter) SetLoginBacklog(hasBacklog bool) { l.isYielding = hasBacklog }
 
 // IsLimiting reports whether the limiter has a rate in force.
 func (l *Limiter) IsLimiting() bool { return l.rate > 0 }
@@ -118,7 +162,7 @@ func (l *Limiter) IsLimiting() bool { return l.rate > 0 }
 // Admit decides on one request. delay is the current queueing delay of the resources that it needs.
 func (l *Limiter) Admit(now clock.Time, delay time.Duration, request Request) bool {
 	if now.Sub(l.interval.start) >= timing.AdmissionInterval || l.interval.sampleCount == 0 {
-		l.adjustRate(now)
+		l.adjustRate(now, delay)
 		l.decisions = [2][decisionCount]decision{1: l.decisions[0]}
 		l.interval = interval{start: now, minDelay: delay}
 	}
@@ -131,7 +175,9 @@ func (l *Limiter) Admit(now clock.Time, delay time.Duration, request Request) bo
 	}
 	l.interval.admittedCost += request.Cost
 	l.usage.add(request)
-	if !l.IsLimiting() {
+	if l.IsLimiting() {
+		l.drainBudget.charge(request, l.capacity)
+	} else {
 		l.usage.sources[request.Source] = sourceUsage{} // At a portal, Source is a hash of the phone's address.
 	}
 	return true
@@ -165,15 +211,19 @@ func (l *Limiter) decide(now clock.Time, request Request) bool {
 
 func (l *Limiter) takeTokens(now clock.Time, request Request) bool {
 	depth := max(2*l.capacity*timing.AdmissionInterval.Seconds(), minBucketDepth)
+	minPriorityRate := minRate
+	if request.Priority == wire.PriorityNewCall {
+		minPriorityRate = l.getMinRate()
+	}
 	l.tokens = min(l.tokens+l.rate*now.Sub(l.refillTime).Seconds(), bucketHeadroom*depth)
 	l.refillTime = now
 	switch mayBorrow := l.usage.mayBorrow(request); {
-	case mayBorrow && request.Priority == wire.PriorityAdmittedCall:
+	case request.Priority == wire.PriorityAdmittedCall && (mayBorrow || l.drainBudget.covers(request, &l.usage, l.capacity)):
 		// It passes whatever the debt, because a refusal would waste the work that its call has had.
 		l.takeTokensAbove(request.Cost, -depth)
 	case mayBorrow && l.tokens > -depth-newCallBurst*request.Cost, l.tokens >= l.usage.getShare(request)*depth*0.75:
 		l.tokens -= request.Cost
-	case l.usage.priorities[request.Priority] < minRate*usageMemory.Seconds():
+	case l.usage.priorities[request.Priority] < minPriorityRate*usageMemory.Seconds():
 		l.takeTokensAbove(request.Cost, 0)
 	default:
 		return false
@@ -181,20 +231,34 @@ func (l *Limiter) takeTokens(now clock.Time, request Request) bool {
 	return true
 }
 
+// getMinCapacity returns the lowest value to which the interval that has just ended may lower the estimate. A low load is an unlikely
+// cause of a delay, so it yields only to an intolerable one.
+func (l *Limiter) getMinCapacity() float64 {
+	if l.interval.minDelay <= l.target+timing.AdmissionTolerance {
+		return min(l.capacity, minRate)
+	}
+	return l.minCapacity
+}
+
+// getMinRate returns the rate of new calls that passes whatever the delay. It is below the capacity estimate, so that a backlog drains.
+func (l *Limiter) getMinRate() float64 { return min(max(l.capacity/2, l.minCapacity), minRate) }
+
 // takeTokensAbove takes as much of cost as leaves the tokens at floor.
 func (l *Limiter) takeTokensAbove(cost, floor float64) {
 	l.tokens = min(l.tokens, max(l.tokens-cost, floor))
 }
 
-// adjustRate is a proportional-integral controller over the interval that ends now.
-func (l *Limiter) adjustRate(now clock.Time) {
+// adjustRate is a proportional-integral controller over the interval that ends now, with a request that has nextDelay.
+func (l *Limiter) adjustRate(now clock.Time, nextDelay time.Duration) {
 	if l.interval.sampleCount == 0 {
 		return
 	}
 	elapsed := now.Sub(l.interval.start)
-	l.detector.addInterval(&l.settings, &l.interval, elapsed, l.IsLimiting())
+	step := min(elapsed, maxStep)
+	intervalCount := float64(step) / float64(timing.AdmissionInterval)
+	l.detector.addInterval(&l.settings, &l.interval, elapsed, nextDelay, l.IsLimiting())
 	target := l.getTarget(now)
-	excess := l.detector.delay - l.detector.idleDelay - target
+	excess := l.detector.delay - max(l.detector.idleDelay, l.foreignDelay.delay) - target
 	relativeExcess := float64(excess) / float64(target)
 	l.usage.decay(getDecayFactor(elapsed))
 	// That factor omits a partial interval, which could double the retention of a source.
@@ -202,31 +266,32 @@ func (l *Limiter) adjustRate(now clock.Time) {
 
 	switch {
 	case !l.IsLimiting():
-		if !l.detector.isOverloaded || l.interval.admittedCost <= minRate*elapsed.Seconds() {
+		if !l.detector.isOverloaded || l.interval.admittedCost <= l.minCapacity*elapsed.Seconds() {
 			return
 		}
-		l.capacity = l.detector.estimateCapacity()
+		l.capacity = max(l.detector.estimateCapacity(&l.settings), minRate)
 		l.tokens, l.refillTime, l.refusalTime = minBucketDepth, now, now
 	case now.Sub(l.refusalTime) > timing.AdmissionHold && excess <= 0:
 		*l = Limiter{settings: l.settings, detector: l.detector}
 		return
 	// The estimate stays put while a backlog drains or the rate is unused, or it would wind up.
-	case excess > 0 && l.detector.delayGrowth >= 0:
-		l.capacity *= 1 - decreaseGain*min(relativeExcess, maxCapacityError)
+	case excess > 0 && l.detector.delayGrowth >= 0 && l.rate >= minRateShare*l.capacity:
+		l.capacity = max(l.capacity*math.Pow(1-decreaseGain*min(relativeExcess, maxCapacityError), intervalCount), l.getMinCapacity())
 	case excess < 0 && l.interval.refused:
 		acceleration := l.increaseTime.Seconds() / accelerationTime.Seconds()
-		l.capacity *= 1 - relativeExcess*min(increaseGain*(1+acceleration*acceleration), maxIncreaseGain)
+		l.capacity *= 1 + intervalCount*math.Pow(min(-relativeExcess, 1), l.increaseExponent)*min(increaseGain*(1+acceleration*acceleration), maxIncreaseGain)
 	}
 	switch {
-	case excess <= 0:
-		l.increaseTime = min(l.increaseTime+timing.AdmissionInterval, 3*accelerationTime)
+	case excess <= -l.minHeadroom:
+		l.increaseTime = min(l.increaseTime+step, 3*accelerationTime)
 	case excess > l.maxJitter:
 		l.increaseTime = 0
 	default:
-		l.increaseTime = max(l.increaseTime-timing.AdmissionInterval, 0)
+		l.increaseTime = max(l.increaseTime-step, 0)
 	}
-	l.capacity = max(l.capacity, minRate)
-	l.rate = max(l.capacity*(1-float64(max(excess, -drainTime/4))/float64(drainTime)), minRate)
+	l.drainBudget.refill(elapsed, l.capacity, l.rate)
+	l.foreignDelay.addInterval(&l.settings, l.interval.minDelay, excess, step, l.capacity)
+	l.rate = max(l.capacity*(1-float64(excess)/float64(drainTime)), l.getMinRate())
 }
 
 // HasLoginBacklog reports whether refused logins have been told to wait for at least stormWait.

@@ -168,7 +168,7 @@ func TestRareInvitesPassWhateverTheDelayAndTheOtherKinds(t *testing.T) {
 	for now := clock.Time(0); now < clock.Time(time.Minute); now = now.Add(time.Millisecond) {
 		limiter.Admit(now, 5*time.Second, Request{Priority: wire.PriorityBackground, Cost: 5})
 		limiter.Admit(now, 5*time.Second, Request{Priority: wire.PriorityAdmittedCall, Cost: 1})
-		if time.Duration(now)%(2*timing.AdmissionInterval) == 0 { // Half of minRate.
+		if time.Duration(now)%time.Second == 0 { // A third of minSharedCapacity.
 			require.True(t, limiter.Admit(now, 5*time.Second, invite), "at %v", time.Duration(now))
 		}
 	}

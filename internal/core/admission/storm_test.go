@@ -23,6 +23,7 @@ func TestStormAtOneLimiterGetsHalfOfASharedBottleneck(t *testing.T) {
 	var delay time.Duration
 	var admittedCosts [wire.PriorityCount]float64
 	offer := func(now clock.Time, limiter *Limiter, request Request, rate float64) {
+		limiter.SetLoginBacklog(limiters[0].HasLoginBacklog(now))
 		switch {
 		case random.Float64() >= rate*step.Seconds():
 		case !limiter.Admit(now, delay, request):

@@ -42,6 +42,15 @@ func newUplinkGate(network node.Network, neighbors []topology.RouterID, isUsed f
 	}
 }
 
+// InheritLimit continues the limits of previous, which may be nil, and returns g.
+func (g *UplinkGate) InheritLimit(previous *UplinkGate) *UplinkGate {
+	if previous != nil {
+		g.backlogLimiter, g.queueLimiter, g.baseline = previous.backlogLimiter, previous.queueLimiter, previous.baseline
+		previous.backlogLimiter, previous.queueLimiter, previous.baseline = Limiter{}, Limiter{}, callBaseline{} // No timer would erase them.
+	}
+	return g
+}
+
 // GetQueueDelay returns how long an exchange waits in the queues of the links and of the network. It is the median of the
 // neighbors, because a queue on the path to only one of them is not the uplink's, and an idle link has not measured it.
 func (g *UplinkGate) GetQueueDelay() time.Duration {
@@ -120,6 +129,14 @@ func NewUplinkGates(network node.Network, view *topology.View) UplinkGates {
 		gates[group] = newUplinkGate(network, gate.members, isUsed, gate.GetDelay)
 	}
 	return gates
+}
+
+// InheritLimits continues the limits of previous, the gates of the last view, and returns g.
+func (g UplinkGates) InheritLimits(previous UplinkGates) UplinkGates {
+	for group, gate := range g {
+		gate.InheritLimit(previous[group])
+	}
+	return g
 }
 
 // Advance erases the idle gates, and returns when to call it again.

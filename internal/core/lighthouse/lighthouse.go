@@ -89,7 +89,7 @@ func New(environment node.Environment, view *topology.View, keyring *handle.Keyr
 		downlink:      downlink.NewSender(environment, replica),
 		displacements: displacementQueue{readyLinks: map[topology.RouterID]clock.Time{}},
 		tokenUploads:  newTokenUploads(environment.Metrics),
-		limiter:       admission.NewLimiter(2 * timing.InteriorAdmissionTarget),
+		limiter:       admission.NewLastResortLimiter(2 * timing.InteriorAdmissionTarget),
 	}
 	lighthouse.pushes = push.NewClient(environment, lighthouse.getPushToken)
 	lighthouse.calls = calls.NewLeader(calls.Config{
@@ -120,8 +120,8 @@ func (l *Lighthouse) installView(view *topology.View) {
 	}
 	l.otherGroups, l.slotHistory = view.ListOtherLighthouseGroups(), view.GetSlotHistory()
 	l.groupHomes = view.MapLighthouseHomes()
-	l.groupGates = admission.NewGates(l.Network, view, topology.Lighthouse, timing.InteriorAdmissionTarget, admission.GetExchangeDelay)
-	l.transitGate = admission.NewTransitGate(l.Network, view)
+	l.groupGates = admission.NewGates(l.Network, view, topology.Lighthouse, timing.InteriorAdmissionTarget, admission.GetExchangeDelay).InheritLimits(l.groupGates)
+	l.transitGate = admission.NewTransitGate(l.Network, view).InheritLimit(l.transitGate)
 	l.downlink.SetView(view)
 	l.pushes.Gateways.SetView(view)
 	l.updateRevokedMembers()
@@ -139,7 +139,6 @@ func (l *Lighthouse) Advance(now clock.Time) (clock.Time, error) {
 	l.downlink.Erase()
 	ready, readinessTime := l.readiness.Check(now, l.Network, l.view)
 	l.Network.SetStatus(node.Status{Ready: ready && l.hasRevocations && l.replica.HasLease(now), Leader: l.replica.IsLeader(), Keys: l.keyring.GetGenerations()})
-	l.limiter.SetCPUsFull(l.AreCPUsFull())
 	next = min(next, l.senderQuota.Advance(now), l.finalQuota.Advance(now), l.limiter.Advance(now), l.loginRetries.Advance(now), l.groupGates.Advance(now))
 	return min(next, readinessTime, l.deliveries.Advance(now), l.tokenUploads.erase(now), l.callers.erase(now), l.transitGate.Advance(now)), err
 }

@@ -73,6 +73,7 @@ func (p *Portal) admit(now clock.Time, from access.Endpoint, request admission.R
 	}
 	request.Source, request.MaxSourceShare = p.hashSource(from), maxSourceShare
 	p.relayGate.SetCPUsFull(p.AreCPUsFull())
+	p.relayGate.SetLoginBacklog(p.HasLoginBacklog(now))
 	return p.relayGate.Limiter.Admit(now, p.Network.GetQueueDelay()+p.relayGate.GetDelay()+p.spineDelay.Get(now), request)
 }
 

@@ -112,7 +112,7 @@ func (p *Portal) SetStaticKey(key crypt.Key) {
 // SetView implements node.Core.
 func (p *Portal) SetView(_ clock.Time, view *topology.View) {
 	p.view = view
-	p.relayGate = admission.NewGates(p.Network, view, topology.Relay, timing.AdmissionTarget, admission.GetExchangeDelay)[view.Self.Group]
+	p.relayGate = admission.NewGates(p.Network, view, topology.Relay, timing.AdmissionTarget, admission.GetExchangeDelay)[view.Self.Group].InheritLimit(p.relayGate)
 }
 
 // SetDirectory replaces the signed directory that phones can fetch, unless that one is newer.

@@ -32,7 +32,9 @@ func (d *homeDelays) setView(view *topology.View) {
 		}
 	}
 	d.spineHomes = nil
-	d.global.limiter, d.regional.limiter = admission.NewLimiter(timing.HomeAdmissionTarget), admission.NewLimiter(timing.HomeAdmissionTarget)
+	if d.global.limiter == nil {
+		d.global.limiter, d.regional.limiter = admission.NewLimiter(timing.HomeAdmissionTarget), admission.NewLimiter(timing.HomeAdmissionTarget)
+	}
 	if hasHome {
 		d.spineHomes = spineHomes
 	}

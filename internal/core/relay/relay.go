@@ -68,7 +68,7 @@ func New(environment node.Environment, view *topology.View, keyring *handle.Keyr
 func (r *Relay) SetView(_ clock.Time, view *topology.View) {
 	r.view, r.redirectCopies = view, listRedirectCopies(view)
 	r.homeDelays.setView(view)
-	r.uplinkGates = admission.NewUplinkGates(r.Network, view)
+	r.uplinkGates = admission.NewUplinkGates(r.Network, view).InheritLimits(r.uplinkGates)
 }
 
 // Advance implements node.Core.

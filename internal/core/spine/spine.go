@@ -36,8 +36,9 @@ type Spine struct {
 	epochs        epoch.Keeper
 	snapshots     snapshotWriter
 
-	limiter         *admission.Limiter
-	lighthouseGates admission.Gates
+	limiter *admission.Limiter
+	// lighthouseGates admit registrations, which need the leader. inviteGates admit what any member of the caller's group can pass on.
+	lighthouseGates, inviteGates admission.Gates
 	// homeGates holds those of lighthouseGates that are of the spine's own home.
 	homeGates    admission.Gates
 	regionGates  admission.Gates
@@ -71,10 +72,13 @@ func (s *Spine) SetView(_ clock.Time, view *topology.View) {
 	s.view, s.groupHomes = view, view.MapLighthouseHomes()
 	s.tombstones.SetView(view)
 	s.epochs.Home = view.Self.Home
-	s.lighthouseGates = admission.NewGates(s.Network, view, topology.Lighthouse, timing.InteriorAdmissionTarget, admission.GetExchangeDelay)
+	s.lighthouseGates = admission.NewGates(s.Network, view, topology.Lighthouse, timing.InteriorAdmissionTarget, admission.GetExchangeDelay).
+		InheritLimits(s.lighthouseGates)
+	s.inviteGates = admission.NewMemberGates(s.Network, view, topology.Lighthouse, timing.InteriorAdmissionTarget, admission.GetExchangeDelay).
+		InheritLimits(s.inviteGates)
 	s.homeGates = maps.Clone(s.lighthouseGates)
 	maps.DeleteFunc(s.homeGates, func(group topology.GroupID, _ *admission.Gate) bool { return s.groupHomes[group] != view.Self.Home })
-	s.regionGates = admission.NewGatesAcrossUplink(s.Network, view, topology.Relay, getRelayDelay)
+	s.regionGates = admission.NewGatesAcrossUplink(s.Network, view, topology.Relay, getRelayDelay).InheritLimits(s.regionGates)
 }
 
 // Advance implements node.Core.
@@ -88,8 +92,8 @@ func (s *Spine) Advance(now clock.Time) (clock.Time, error) {
 	}
 	ready, next := s.readiness.Check(now, s.Network, s.view)
 	s.Network.SetStatus(node.Status{Ready: ready && !s.isIsolated, Keys: s.keyring.GetGenerations()})
-	s.limiter.SetCPUsFull(s.AreCPUsFull())
-	next = min(next, s.limiter.Advance(now), s.lighthouseGates.Advance(now), s.regionGates.Advance(now), s.feedback.Advance(now), s.loginBacklog.Advance(now))
+	next = min(next, s.limiter.Advance(now), s.lighthouseGates.Advance(now), s.inviteGates.Advance(now), s.regionGates.Advance(now))
+	next = min(next, s.feedback.Advance(now), s.loginBacklog.Advance(now))
 	return min(next, s.health.Timer, s.tombstones.Advance(now), s.saveSnapshot(now)), nil
 }
 

@@ -79,7 +79,11 @@ func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up, envelo
 		// The reply overwrites the buffer of uplink.Payload.
 		defer s.sendSealedRefusal(now, frame, &route, wire.Refusal{Reason: wire.ReasonDataLoss}, 0, wire.CallReplySize)
 	}
-	switch gate := s.lighthouseGates[phone.group]; {
+	gate := s.inviteGates[phone.group]
+	if frame.Class == wire.ClassRegister {
+		gate = s.lighthouseGates[phone.group]
+	}
+	switch {
 	case frame.Class == wire.ClassRegister && !uplink.IsOneWay && s.isReportedDown(now, phone.group, nextHop, found):
 		s.refuseForGroup(now, frame, up, &route, wire.NewGroupDownRefusal(uint32(len(s.missingGroups))), "no_lighthouse")
 		return

@@ -25,8 +25,18 @@ const (
 	// OverloadDetectionTime is how long a CPU's delay must stay high without draining before a limiter starts. After a stall of 500 ms, the delay
 	// behind the stalled router rises for up to as long, while the backlog passes.
 	OverloadDetectionTime = time.Second
+	// MaxStallDelay is the most that stalls of 500 ms at two levels add to a delay. A higher one may stand only for LongDelayDetectionTime,
+	// which covers the lag of its reports, because the calls behind it would not ring in time.
+	MaxStallDelay          = time.Second
+	LongDelayDetectionTime = 6 * AdmissionInterval
+	// LastResortDetectionTime replaces OverloadDetectionTime at a lighthouse. The work of the calls that were admitted before the
+	// portals and spines began to refuse follows for that long.
+	LastResortDetectionTime = 3 * time.Second
 	// EagerDetectionTime is the same for an uplink, whose buffer overflows sooner, and for CPUs without idle time.
 	EagerDetectionTime = 2 * AdmissionInterval
+	// FullCPUTolerance, one scheduler tick, replaces AdmissionTolerance on CPUs without idle time. Their delay grows from the target
+	// to that at which phones retransmit within a second, and the work of the calls admitted by then is yet to come.
+	FullCPUTolerance = 4 * time.Millisecond
 	// MaxBacklogDrainTime is the longest time in which a falling delay must become tolerable. A stall of 500 ms at 85% of the capacity takes that long.
 	MaxBacklogDrainTime = 3 * time.Second
 )

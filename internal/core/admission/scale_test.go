@@ -1,0 +1,52 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
+)
+
+// Each portal gets 12 calls a second before the overload.
+func TestManyPortalsHoldTheDelayFromTheStartOfAnOverload(t *testing.T) {
+	const portalCount, usualRate = 200, 12 * 200
+	for _, load := range []struct{ callsPerSecond, capacityPerSecond float64 }{{usualRate, usualRate * 2 / 3}, {4 * usualRate, 2 * usualRate}} {
+		q := newSharedQueue(portalCount, usualRate)
+		q.offerCalls(20*time.Second, load.callsPerSecond, load.capacityPerSecond)
+		assert.Less(t, q.maxDelay, responseTarget, "%v", load)
+		q.offerCalls(20*time.Second, load.callsPerSecond, load.capacityPerSecond)
+		assert.Less(t, q.maxDelay, responseTarget/4, "%v", load)
+		assert.Greater(t, float64(q.admittedCount), 0.9*20*load.capacityPerSecond, "%v", load)
+	}
+}
+
+func TestOneSlowSpineOfThreeRaisesNoReportedDelay(t *testing.T) {
+	var reported ReportedDelay
+	for index := range 3 * reportCount {
+		reported.Record(clock.Time(index), [...]time.Duration{time.Second, 0, time.Millisecond}[index%3])
+		require.LessOrEqual(t, reported.Get(clock.Time(index)), time.Millisecond)
+	}
+	for range reportCount {
+		reported.Record(clock.Time(time.Second), time.Second)
+	}
+	require.Equal(t, time.Second, reported.Get(clock.Time(time.Second)))
+}
+
+// The callees of the calls that have caused a backlog wake while it drains.
+func TestAdmittedCallsPassWhileABacklogLeavesNoRoomForNewOnes(t *testing.T) {
+	s := newServer()
+	s.maxSourceShare = 0.25
+	admitted := listFlows(wire.PriorityAdmittedCall, 0, 8, capacity/2)
+	flows := append(listFlows(wire.PriorityNewCall, 0, 8, 2*capacity), admitted...)
+	s.run(5*time.Second, flows...)
+	s.delay += time.Second
+	s.run(3*time.Second, flows...)
+	admittedCount, offeredCount := sumAdmitted(admitted)
+	require.Equal(t, offeredCount, admittedCount)
+	require.Less(t, s.delay, timing.AdmissionTolerance)
+}
