@@ -57,15 +57,15 @@ func TestPowerCutDuringACompactionKeepsAllOrTheRemainingRecords(t *testing.T) {
 		directory := writeDirectory(t, records...)
 		d := mustOpenTestDisk(t, directory)
 		var syncedImages []directoryImage
-		d.syncDirectory = func() error {
+		d.compactor.syncDirectory = func() error {
 			image, err := readImage(directory)
 			syncedImages = append(syncedImages, image)
 			return err
 		}
-		require.NoError(t, d.syncDirectory())
+		require.NoError(t, d.compactor.syncDirectory())
 		d.Compact(firstIndex)
 		require.NoError(t, d.Close())
-		require.NoError(t, d.syncDirectory())
+		require.NoError(t, d.compactor.syncDirectory())
 		require.Equal(t, records[firstIndex-1:], readDirectory(t, directory))
 
 		for index := 1; index < len(syncedImages); index++ {

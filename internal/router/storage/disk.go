@@ -9,28 +9,32 @@ import (
 	"os"
 	"sync"
 
-	"github.com/tidwall/wal"
-
 	"github.com/vanterra/mist/internal/config/textfile"
 )
 
-// segmentSize bounds a file of the log. tidwall/wal keeps the last file in memory.
-const segmentSize = 1 << 20
+// segmentSize is the size from which the next write starts a new segment. A start and a compaction each copy one segment.
+const segmentSize = 4 << 20
 
-// Disk is the production registry.Storage: a tidwall/wal log that one goroutine writes.
+// Disk is the production registry.Storage. One goroutine appends to the last segment, with one fsync for all the records that are
+// queued. Another one compacts the earlier segments, so no write waits for a compaction.
 type Disk struct {
 	// directory holds the lock.
 	directory textfile.DirectoryLock
 	// syncDirectory makes the entries of directory durable.
 	syncDirectory func() error
+	owner         fileOwner
+	compactor     *compactor
 
-	log *wal.Log
-	// lastSegmentSize is an upper bound. tidwall/wal starts no new segment while it is below segmentSize.
-	lastSegmentSize int64
+	// file is the last segment, or nil if the next write starts a new one. It has fileSize bytes, from the record at fileFirstIndex on.
+	file           *os.File
+	fileFirstIndex uint64
+	fileSize       int
 
 	wake   func()
 	signal chan struct{}
-	done   chan struct{}
+	// compactions holds the latest index of Compact that the compactor has not taken.
+	compactions chan uint64
+	goroutines  sync.WaitGroup
 
 	mutex        sync.Mutex
 	queue        [][]byte
@@ -43,12 +47,13 @@ type Disk struct {
 // wake, from another goroutine, whenever the result of Poll changes; wake must not block and must make
 // the driver call Advance.
 func Open(directory string, wake func()) (*Disk, error) {
-	s := &Disk{wake: wake, signal: make(chan struct{}, 1), done: make(chan struct{})}
+	s := &Disk{wake: wake, signal: make(chan struct{}, 1), compactions: make(chan uint64, 1), compactor: &compactor{}}
 	if err := s.openLog(directory); err != nil {
-		_ = s.directory.Close() // A nil file returns an error.
+		_ = s.closeFiles() // A nil file returns an error.
 		return nil, fmt.Errorf("open registry data in %s: %w", directory, err)
 	}
-	go s.runWriter()
+	s.goroutines.Go(s.runWriter)
+	s.goroutines.Go(s.runCompactor)
 	return s, nil
 }
 
@@ -56,60 +61,56 @@ func (s *Disk) openLog(directory string) (err error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	s.directory, err = textfile.LockDirectory(directory)
-	if err != nil {
+	if s.directory, err = textfile.LockDirectory(directory); err != nil {
 		return err
 	}
-	s.syncDirectory = s.directory.Sync
-	if err := repairSegments(directory); err != nil {
+	// Linux reports a failed fsync once for each open file, so the two goroutines must not share one.
+	if s.compactor.directory, err = os.Open(directory); err != nil {
 		return err
 	}
-	if err := s.openSegments(); err != nil {
+	s.syncDirectory, s.compactor.syncDirectory = s.directory.Sync, s.compactor.directory.Sync
+	if s.durableIndex, err = repairSegments(directory); err != nil {
 		return err
 	}
-	s.durableIndex, err = s.log.LastIndex()
-	return errors.Join(err, syncDirectories(directory))
+	if err := s.compactor.completeCompaction(); err != nil {
+		return err
+	}
+	if err := s.openLastSegment(); err != nil {
+		return err
+	}
+	return syncDirectories(directory)
 }
 
-// openSegments completes any compaction, and replaces log unless it fails.
-func (s *Disk) openSegments() error {
-	if err := s.removeObsoleteSegments(); err != nil {
-		return err
-	}
-	log, err := wal.Open(s.directory.Name(), &wal.Options{SegmentSize: segmentSize, SegmentCacheSize: 1, NoCopy: true, DirPerms: 0o700, FilePerms: 0o600})
-	if err != nil {
-		return err
-	}
-	s.log = log
-	return s.measureLastSegment()
-}
-
-func (s *Disk) measureLastSegment() error {
+// openLastSegment creates the first segment of an empty directory.
+func (s *Disk) openLastSegment() error {
 	segments, err := listSegments(s.directory.Name())
-	if err != nil || len(segments) == 0 {
-		return cmp.Or(err, os.ErrNotExist)
+	if err != nil {
+		return err
 	}
-	status, err := os.Stat(segments[len(segments)-1].path)
+	s.fileFirstIndex = 1
+	if len(segments) > 0 {
+		s.fileFirstIndex = segments[len(segments)-1].firstIndex
+	}
+	if s.file, err = os.OpenFile(formatSegmentPath(s.directory.Name(), s.fileFirstIndex), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600); err != nil {
+		return err
+	}
+	status, err := s.file.Stat()
 	if err == nil {
-		s.lastSegmentSize = status.Size()
+		s.fileSize, s.owner = int(status.Size()), getOwner(status)
 	}
 	return err
 }
 
 // Load implements registry.Storage.
 func (s *Disk) Load(visit func(record []byte) error) (uint64, error) {
-	firstIndex, err := s.log.FirstIndex()
-	for index := max(firstIndex, 1); err == nil && index <= s.durableIndex; index++ {
-		var envelope []byte
-		envelope, err = s.log.Read(index)
-		if err == nil {
-			err = visit(envelope[envelopeSize:]) // repairSegments has verified it.
-		}
+	segments, err := listSegments(s.directory.Name())
+	for index := 0; err == nil && index < len(segments); index++ {
+		err = visitRecords(segments[index], visit)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("%s: %w", s.directory.Name(), err)
 	}
-	return s.durableIndex, s.log.ClearCache()
+	return s.durableIndex, nil
 }
 
 // Append implements registry.Storage.
@@ -142,26 +143,39 @@ func (s *Disk) Poll() (uint64, error) {
 	return s.durableIndex, s.failure
 }
 
-// Close completes the requested syncs and releases the directory. No other method may follow it.
+// Close completes the requested syncs and compactions, and releases the directory. No other method may follow it.
 func (s *Disk) Close() error {
 	close(s.signal)
-	<-s.done
-	return errors.Join(s.failure, s.log.Close(), s.directory.Close())
+	s.goroutines.Wait()
+	return errors.Join(s.failure, s.closeFiles())
+}
+
+func (s *Disk) closeFiles() error {
+	return errors.Join(s.closeSegment(), s.compactor.directory.Close(), s.directory.Close())
+}
+
+func (s *Disk) closeSegment() (err error) {
+	if s.file != nil {
+		err, s.file = s.file.Close(), nil
+	}
+	return err
 }
 
 // runWriter ends at the first error. After a failed fsync the kernel may have dropped the dirty pages,
 // so a retry could succeed without the data.
 func (s *Disk) runWriter() {
-	defer close(s.done)
+	defer close(s.compactions)
 	for range s.signal {
 		s.mutex.Lock()
-		records, compactIndex := s.queue, s.compactIndex
+		records, compactIndex, err := s.queue, s.compactIndex, s.failure
 		s.queue, s.compactIndex = nil, 0
 		s.mutex.Unlock()
 
-		err := s.writeRecords(records)
+		if err == nil && len(records) > 0 {
+			err = s.writeRecords(records)
+		}
 		if err == nil && compactIndex != 0 {
-			err = s.compactLog(compactIndex)
+			err = s.requestCompaction(compactIndex)
 		}
 		if err != nil {
 			s.publish(0, err)
@@ -170,34 +184,78 @@ func (s *Disk) runWriter() {
 	}
 }
 
-func (s *Disk) writeRecords(records [][]byte) error {
-	if len(records) == 0 {
-		return nil
-	}
+// writeRecords appends records to one segment, so a segment has a successor only once all of its records are durable.
+func (s *Disk) writeRecords(records [][]byte) (err error) {
 	firstIndex := s.durableIndex + 1 // Only this goroutine changes it.
-	index, batch := firstIndex, &wal.Batch{}
-	for _, record := range records {
-		batch.Write(index, sealEnvelope(index, firstIndex, record))
-		index++
-		s.lastSegmentSize += int64(binary.MaxVarintLen32 + envelopeSize + len(record))
-	}
-	if err := s.log.WriteBatch(batch); err != nil {
-		return err
-	}
-	// tidwall/wal does not sync the directory entry of a new file, and caches the previous one.
-	if s.lastSegmentSize >= segmentSize {
-		if err := errors.Join(s.syncDirectory(), s.log.ClearCache(), s.measureLastSegment()); err != nil {
+	var directorySync sync.WaitGroup
+	var directoryErr error
+	if s.file == nil || s.fileSize >= segmentSize {
+		if err := s.startSegment(firstIndex); err != nil {
 			return err
 		}
+		directorySync.Go(func() { directoryErr = s.syncDirectory() })
+	}
+	size := 0
+	for _, record := range records {
+		size += binary.MaxVarintLen32 + envelopeSize + len(record)
+	}
+	data := make([]byte, 0, size)
+	for offset, record := range records {
+		data = appendEnvelope(binary.AppendUvarint(data, uint64(envelopeSize+len(record))), firstIndex+uint64(offset), firstIndex, record)
+	}
+	s.fileSize += len(data)
+	if _, err = s.file.Write(data); err == nil {
+		err = s.file.Sync()
+	}
+	directorySync.Wait()
+	if err := errors.Join(err, directoryErr); err != nil {
+		return err
 	}
 	s.publish(uint64(len(records)), nil)
 	return nil
 }
 
+func (s *Disk) startSegment(firstIndex uint64) (err error) {
+	if err := s.closeSegment(); err != nil {
+		return err
+	}
+	s.fileFirstIndex, s.fileSize = firstIndex, 0
+	s.file, err = createFile(formatSegmentPath(s.directory.Name(), firstIndex), os.O_EXCL, s.owner)
+	return err
+}
+
+// requestCompaction closes the last segment if it holds the record at firstIndex, because the compactor replaces that segment.
+func (s *Disk) requestCompaction(firstIndex uint64) error {
+	if firstIndex > s.durableIndex {
+		return fmt.Errorf("the log has no record %d to compact to", firstIndex)
+	}
+	if firstIndex >= s.fileFirstIndex {
+		if err := s.closeSegment(); err != nil {
+			return err
+		}
+	}
+	select {
+	case <-s.compactions:
+	default:
+	}
+	s.compactions <- firstIndex
+	return nil
+}
+
+// runCompactor ends at the first error.
+func (s *Disk) runCompactor() {
+	for firstIndex := range s.compactions {
+		if err := s.compactor.compactLog(firstIndex); err != nil {
+			s.publish(0, err)
+			return
+		}
+	}
+}
+
 func (s *Disk) publish(durableCount uint64, err error) {
 	s.mutex.Lock()
 	s.durableIndex += durableCount
-	s.failure = err
+	s.failure = cmp.Or(s.failure, err)
 	s.mutex.Unlock()
 	s.wake()
 }

@@ -10,13 +10,12 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-
-	"golang.org/x/sys/unix"
+	"syscall"
 
 	"github.com/vanterra/mist/internal/core/node"
 )
 
-// This file supplies what tidwall/wal lacks: checksums, a format version and recovery from a torn
+// This file has the format of the log, and its recovery from a torn
 // write. A segment is a file named by the index of its first record. It holds envelopes, each after
 // its length as a uvarint.
 //
@@ -51,25 +50,51 @@ func isIntact(index uint64, envelope []byte) bool {
 }
 
 func sealEnvelope(index, writeIndex uint64, record []byte) []byte {
-	envelope := append(make([]byte, magicOffset, envelopeSize+len(record)), envelopeMagic...)
-	envelope = binary.BigEndian.AppendUint64(append(envelope, FormatVersion), writeIndex)
-	envelope = append(envelope, record...)
-	binary.BigEndian.PutUint32(envelope, computeChecksum(index, envelope))
-	return envelope
+	return appendEnvelope(make([]byte, 0, envelopeSize+len(record)), index, writeIndex, record)
+}
+
+func appendEnvelope(data []byte, index, writeIndex uint64, record []byte) []byte {
+	start := len(data)
+	data = append(binary.BigEndian.AppendUint32(data, 0), envelopeMagic...)
+	data = binary.BigEndian.AppendUint64(append(data, FormatVersion), writeIndex)
+	data = append(data, record...)
+	binary.BigEndian.PutUint32(data[start:], computeChecksum(index, data[start:]))
+	return data
+}
+
+// splitEnvelope returns the envelope at the start of data and what follows it. The envelope is nil if its length is impossible.
+func splitEnvelope(data []byte) (envelope, rest []byte) {
+	size, prefixSize := binary.Uvarint(data)
+	if prefixSize <= 0 || size < uint64(envelopeSize) || size > uint64(len(data)-prefixSize) {
+		return nil, data
+	}
+	return data[prefixSize:][:size], data[prefixSize:][size:]
+}
+
+// visitRecords requires that repairSegments has verified source.
+func visitRecords(source segment, visit func(record []byte) error) error {
+	data, err := os.ReadFile(source.path)
+	for index := source.firstIndex; err == nil && len(data) > 0; index++ {
+		var envelope []byte
+		if envelope, data = splitEnvelope(data); envelope == nil {
+			return fmt.Errorf("record %d of %s is damaged: %w", index, filepath.Base(source.path), node.ErrCorruptData)
+		}
+		err = visit(envelope[envelopeSize:])
+	}
+	return err
 }
 
 // scanSegment returns the size of the intact envelopes at the start of data, and the index after them.
 func scanSegment(data []byte, index uint64) (intactSize int, nextIndex uint64, err error) {
 	for ; ; index++ {
-		size, prefixSize := binary.Uvarint(data[intactSize:])
-		rest := data[intactSize+max(prefixSize, 0):]
-		if size > uint64(len(rest)) || !isIntact(index, rest[:size]) {
+		envelope, rest := splitEnvelope(data[intactSize:])
+		if !isIntact(index, envelope) {
 			return intactSize, index, nil
 		}
-		if version := rest[formatVersionOffset]; version > FormatVersion {
+		if version := envelope[formatVersionOffset]; version > FormatVersion {
 			return 0, 0, fmt.Errorf("the data has format version %d, and this program reads up to version %d; install a newer mist", version, FormatVersion)
 		}
-		intactSize = len(data) - len(rest[size:])
+		intactSize = len(data) - len(rest)
 	}
 }
 
@@ -118,6 +143,10 @@ type segment struct {
 	firstIndex uint64
 }
 
+func formatSegmentPath(directory string, firstIndex uint64) string {
+	return filepath.Join(directory, fmt.Sprintf(segmentNameFormat, firstIndex))
+}
+
 // parseSegmentName returns the first index of the segment that has name, or zero for any other name.
 func parseSegmentName(name string) uint64 {
 	if index, err := strconv.ParseUint(name, 10, 64); err == nil && name == fmt.Sprintf(segmentNameFormat, index) {
@@ -126,7 +155,7 @@ func parseSegmentName(name string) uint64 {
 	return 0
 }
 
-// listSegments returns the segments that tidwall/wal will use, in order.
+// listSegments returns the segments that are not obsolete, in order.
 func listSegments(directory string) ([]segment, error) {
 	files, err := os.ReadDir(directory)
 	var segments []segment
@@ -143,22 +172,22 @@ func listSegments(directory string) ([]segment, error) {
 }
 
 // repairSegments verifies every record in directory, and rewrites the last segment without a torn write.
-func repairSegments(directory string) error {
+func repairSegments(directory string) (lastIndex uint64, err error) {
 	if err := removeTemporaryFiles(directory); err != nil {
-		return err
+		return 0, err
 	}
 	segments, err := listSegments(directory)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	for position, segment := range segments {
 		data, err := os.ReadFile(segment.path)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		intactSize, nextIndex, err := scanSegment(data, segment.firstIndex)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		damaged := data[intactSize:]
 		isCorrupt := hasLaterWrite(damaged, nextIndex) || nextIndex > 1 && nextIndex == segments[0].firstIndex
@@ -166,32 +195,49 @@ func repairSegments(directory string) error {
 			isCorrupt = len(damaged) > 0 || nextIndex != segments[position+1].firstIndex
 		}
 		if isCorrupt {
-			return fmt.Errorf("record %d at byte %d of %s is damaged or missing: %w", nextIndex, intactSize, filepath.Base(segment.path), node.ErrCorruptData)
+			return 0, fmt.Errorf("record %d at byte %d of %s is damaged or missing: %w", nextIndex, intactSize, filepath.Base(segment.path), node.ErrCorruptData)
 		}
 		if position == len(segments)-1 {
 			// After a failed fsync Linux keeps the unwritten pages in its cache as clean ones, so the old file reads and
 			// syncs without an error until the next reboot. A segment has a successor only once its own sync has succeeded.
-			return writeSegment(segment.path, data[:intactSize], segment.path, os.O_EXCL)
+			return nextIndex - 1, writeSegment(segment.path, data[:intactSize], segment.path, os.O_EXCL)
 		}
 	}
-	return nil
+	return 0, nil
+}
+
+// fileOwner is the user and group of a file.
+type fileOwner struct{ userID, groupID int }
+
+func getOwner(status os.FileInfo) fileOwner {
+	system := status.Sys().(*syscall.Stat_t)
+	return fileOwner{int(system.Uid), int(system.Gid)}
+}
+
+// createFile gives the file to owner, because root may run a forced recovery. openFlag is os.O_TRUNC, or os.O_EXCL where root may
+// write and must follow no link.
+func createFile(path string, openFlag int, owner fileOwner) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|openFlag, 0o600)
+	if err == nil && owner.userID != os.Geteuid() {
+		if err := file.Chown(owner.userID, owner.groupID); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
+	return file, err
 }
 
 // writeSegment creates or replaces the file at path with a synced one that holds data, and has the owner of sourcePath.
-// openFlag applies to its temporary file: os.O_TRUNC, or os.O_EXCL where root may write and must follow no link.
+// openFlag is that of createFile, and applies to its temporary file.
 func writeSegment(path string, data []byte, sourcePath string, openFlag int) error {
-	var status unix.Stat_t
-	if err := unix.Stat(sourcePath, &status); err != nil {
-		return &os.PathError{Op: "stat", Path: sourcePath, Err: err}
+	status, err := os.Stat(sourcePath)
+	if err != nil {
+		return err
 	}
-	file, err := os.OpenFile(path+temporarySuffix, os.O_WRONLY|os.O_CREATE|openFlag, 0o600)
+	file, err := createFile(path+temporarySuffix, openFlag, getOwner(status))
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(data)
-	if int(status.Uid) != os.Geteuid() {
-		err = errors.Join(err, file.Chown(int(status.Uid), int(status.Gid))) // Root may run a forced recovery.
-	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
