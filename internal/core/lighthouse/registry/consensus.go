@@ -16,8 +16,8 @@ const (
 	// quorumCheckTickCount is the number of heartbeat retransmissions after which a leader that has
 	// heard from no quorum steps down.
 	quorumCheckTickCount = 8
-	maxInflightAppends   = 64
-	maxInflightSize      = 2 << 20
+	maxInflightAppends   = maxUncommittedBatchCount
+	maxInflightSize      = maxUncommittedSize
 )
 
 // consensus connects etcd/raft to the store and to the other members.

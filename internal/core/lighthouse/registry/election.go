@@ -16,8 +16,8 @@ const (
 	queueDelayFactor = 4
 	// extensionDecayDivisor is the ratio of elapsed time to the decay of election.extension.
 	extensionDecayDivisor = 10
-	// maxSyncsPerWrite is the number of fsyncs for which a write can wait on a healthy disk: three for a write
-	// that starts a segment, three for a compaction, and its own. A commit takes at least one on the group's
+	// maxSyncsPerWrite is the number of fsyncs for which a write can wait on a healthy disk: two for a write
+	// that starts a segment, two of its own, and three of a compaction on the same device. A commit takes at least one on the group's
 	// second fastest disk, so a leader whose disk is no slower than that never counts as stalled.
 	maxSyncsPerWrite = 7
 )

@@ -217,7 +217,7 @@ func TestFullGroupEvictsAndStillGrantsClaims(t *testing.T) {
 	g.fillInboxes(400, 0, inbox.MaxRecordCount)
 	leader, _, _ := g.getRoles()
 	totals, droppedCount := leader.GetInboxTotals(), 0
-	require.Less(t, totals.Size, maxSize+maxUncommittedBatchCount*admissionChangeSize)
+	require.Less(t, totals.Size, maxSize+4*admissionChangeSize)
 	for number := range 400 {
 		droppedCount += int(leader.GetDroppedCount(new(makeID(number))))
 	}

@@ -191,7 +191,7 @@ func (l *leadership) proposeNextEntry(now clock.Time) {
 	if !l.isWaiting() {
 		l.heartbeatTime = now.Add(timing.ReplicationRetryInterval)
 	}
-	l.registrar.addBatch(batch)
+	l.registrar.addBatch(batch, len(data))
 	l.proposals.Inc()
 	if err := l.consensus.raft.Propose(data); err != nil {
 		panic(err) // The caller has checked that this replica leads and is not handing over.

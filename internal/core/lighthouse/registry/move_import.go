@@ -90,8 +90,11 @@ func (m *mover) mayImport(chunk *moveMessage) bool {
 	return reachesSpines && len(m.receipts)+len(m.tombstoneImports) < maxReceiptCount && m.isNextMove(chunk.Move, &chunk.Slots)
 }
 
+// maxQueuedImportCount is the number of entries that may await their proposal before the source gets no more receipts.
+const maxQueuedImportCount = 4
+
 func (m *mover) sendReceipts(now clock.Time) {
-	if len(m.entries) > maxUncommittedBatchCount {
+	if len(m.entries) > maxQueuedImportCount {
 		return
 	}
 	for index := range m.receipts {

@@ -13,6 +13,7 @@ import (
 // batch is the requests and inbox changes of one Raft entry.
 type batch struct {
 	entryIndex   uint64
+	entrySize    int
 	proposalTime clock.Time
 	// requests is in the order of the entry's rows. A finished request is nil.
 	requests     []*pendingRequest
@@ -112,6 +113,7 @@ func (r *registrar) commitBatch(now clock.Time, entryIndex uint64, ownBounds []c
 	}
 	batch := r.uncommitted[0]
 	r.uncommitted, r.commitLatency = r.uncommitted[1:], now.Sub(batch.proposalTime)
+	r.uncommittedSize -= batch.entrySize
 	batch.proposalTime = 0 // In freed memory it would date the entry's claims exactly.
 	for index, pending := range batch.requests {
 		pending.isCommitted, pending.noticeTime = true, now.Add(timing.CommitNoticeDelay)

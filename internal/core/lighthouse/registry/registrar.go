@@ -11,10 +11,12 @@ import (
 
 // Bounds on the leader's backlog.
 const (
-	// maxUncommittedBatchCount bounds pipelining, so that a slow disk gets larger batches.
-	maxUncommittedBatchCount = 4
-	// pipelineCount is the number of requests that a leader commits per commit latency, at most.
-	pipelineCount = maxUncommittedBatchCount * chunkRowCount
+	// maxUncommittedBatchCount and maxUncommittedSize bound pipelining. A disk syncs all waiting entries at once, so its latency
+	// limits the rate only beyond 3.2 s of proposals, or beyond this size. A link of 5 Mbit/s carries that in half a timing.FrameLifetime.
+	maxUncommittedBatchCount = 128
+	maxUncommittedSize       = 2 << 20
+	// pipelineCount is the number of requests that a leader commits per commit latency, at least.
+	pipelineCount = 4 * chunkRowCount
 	// maxQueuedCount bounds the requests that are not yet proposed or await a read round. They wait for
 	// at most two commit latencies, however long those are.
 	maxQueuedCount = 2 * pipelineCount
@@ -56,6 +58,8 @@ type registrar struct {
 	// batches holds, by entry index, the batches that have a pending request.
 	batches     map[uint64]*batch
 	uncommitted []*batch
+	// uncommittedSize is the size of the entries of uncommitted.
+	uncommittedSize int
 	// commitLatency is the time from the proposal of the latest committed batch to its commit.
 	commitLatency time.Duration
 	timers        requestHeap
@@ -110,7 +114,9 @@ func (r *registrar) enqueue(request *Request) bool {
 	return true
 }
 
-func (r *registrar) isPipelineFull() bool { return len(r.uncommitted) >= maxUncommittedBatchCount }
+func (r *registrar) isPipelineFull() bool {
+	return len(r.uncommitted) >= maxUncommittedBatchCount || r.uncommittedSize >= maxUncommittedSize
+}
 
 func (r *registrar) isBatchFull() bool { return len(r.queue)-r.blockedCount >= fullBatchCount }
 
@@ -132,7 +138,9 @@ func (r *registrar) evaluateQueue(now clock.Time, batch *batch, hasChangeRoom fu
 }
 
 // addBatch must be called before batch is proposed. The batch of a move has no requests.
-func (r *registrar) addBatch(batch *batch) {
+func (r *registrar) addBatch(batch *batch, entrySize int) {
+	batch.entrySize = entrySize
+	r.uncommittedSize += entrySize
 	if batch.pendingCount > 0 {
 		r.batches[batch.entryIndex] = batch
 	}

@@ -120,7 +120,7 @@ func TestBacklogIsBounded(t *testing.T) {
 		}
 	}
 	require.Equal(t, pipelineCount, urgentCount)
-	require.LessOrEqual(t, acceptedCount, maxQueuedCount+maxUncommittedBatchCount*chunkRowCount)
+	require.LessOrEqual(t, acceptedCount, maxQueuedCount+(maxUncommittedSize+chunkSize)/rowSize)
 	g.run(time.Second)
 	require.Greater(t, leader.GetServiceInterval(leader.readClock()), time.Second/pipelineCount)
 	require.Empty(t, g.results, "nothing is reported before a majority has synced it")
