@@ -42,3 +42,29 @@ The elections had two causes, and neither was the load.
   (`TestLeaderStaysWhileEveryDiskIsSlow`).
 - A vote waits for the disk, so it arrived after the election's timeout of 0.6 to 0.9 s, and most handovers took two or three terms.
   That timeout now includes twice the latest write's wait (`TestElectionSucceedsOnSlowDisks`).
+
+## One fsync for each commit
+
+[Slow disks still refused calls](bugs/slow-disks-refuse-calls.md) near the design load. Each row is one run of 400 calls a second among 8,000 phones, nine in ten asleep, on four CPUs of a busy machine.
+Every fsync of the group takes longer for 40 s. The delays are those of the calls that rang, without the push service's.
+
+| Variant | fsync | Refused | Rang within 20 s | Median; 99th percentile |
+| --- | --- | --- | --- | --- |
+| Before | 400 ms | 33% | 67% | 4.0; 5.7 s |
+| Only the pipeline of 128 entries and 2 MiB | 400 ms | 4% | 96% | 4.3; 6.8 s |
+| Only one fsync for each write | 400 ms | 0 | 100% | 2.1; 2.8 s |
+| Both | 400 ms | 0 | 100% | 1.0; 1.9 s |
+| Both | 600 ms | 0 | 100% | 2.0; 2.8 s |
+| Both, and Raft may send 4 MiB ahead in place of 2 | 600 ms | 0 | not counted | 2.1 s |
+
+The runs of both changes allowed 4 MiB of proposals. Raft sent only 2 MiB of them ahead, and more gained nothing, so the two bounds are now one.
+A ring waits for two commits. Each waits for the running fsync and then for its own, so about three fsyncs are the limit of this design.
+
+At 480 calls a second and 600 ms the registry refused nothing either. The routers' two CPUs were then too few for the phones' retransmissions, and 11% of the calls were refused elsewhere.
+
+| Option | Verdict |
+| --- | --- |
+| Larger segments of tidwall/wal | Not built. The library keeps the last segment on the heap, and must be closed for a compaction. Only its append was still in use, so it is gone. |
+| Checkpoints in files of their own | Not built. A chunk shares the fsync of the entries around it, so it costs bytes and no latency. |
+| Overlapping fsyncs, which would save the wait for the running one | Not built. Recovery takes a later write for proof that the earlier one was synced. |
+| Bounds that grow with the measured commit latency | Not built. On a thin link between the members, a longer pipeline raises that latency itself. |

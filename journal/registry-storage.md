@@ -24,7 +24,7 @@ from fewer commits (registry-group-commit.md).
 tidwall/wal is the cheapest, and the price is `segment.go`, which adds what it lacks. Each record names the first
 index of its write. Damage that is followed by a later write was synced, and stops the router; other damage is a torn
 write, and is cut off. Treating all damage in the last file as torn would have been simpler, but would silently turn
-two corrupt disks into two stale ones.
+two corrupt disks into two stale ones. The library was [later removed](registry-slow-disks.md#one-fsync-for-each-commit), and its format kept.
 
 ## Snapshots
 
