@@ -121,6 +121,6 @@ func (r *Router) createLighthouse(loaded *bundle.Bundle, environment node.Enviro
 	r.attachIssuerSocket(core, loaded.Config.SourceAddress)
 	r.reportMove = func() *status.Move { return buildMoveReport(replica, r.configuration.Load().View) }
 	r.core, r.replica, r.drainCore = core, replica, replica.Drain
-	r.enforcer = core
+	r.enforcer, r.worker = core, r.loop.NewWorker(core)
 	return nil
 }

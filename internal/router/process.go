@@ -17,8 +17,8 @@ import (
 
 const (
 	portalGCPercent = 50
-	// lighthouseProcessorCount leaves a busy lighthouse's disk and garbage collector a processor beside the event loop's.
-	lighthouseProcessorCount = 2
+	// lighthouseProcessorCount leaves a busy lighthouse's disk and garbage collector a processor beside those of the event loop and its worker.
+	lighthouseProcessorCount = 3
 )
 
 // ConfigureProcess prepares a process that will run only the given router. It replaces os.Stderr.
@@ -47,7 +47,7 @@ func TuneProcess(ctx context.Context, level topology.Level) (stop func()) {
 	if level != topology.Lighthouse {
 		return func() {}
 	}
-	return tuning.Start(ctx, lighthouseProcessorCount)
+	return tuning.Start(ctx, min(lighthouseProcessorCount, runtime.NumCPU()+1))
 }
 
 // discardRuntimeOutput moves os.Stderr to another descriptor and points descriptor 2 at the null

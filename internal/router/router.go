@@ -86,8 +86,9 @@ type Router struct {
 	drainCore func()
 	// reportMove is nil unless the router is a lighthouse.
 	reportMove func() *status.Move
-	// replica is nil below the lighthouses.
+	// replica and worker are nil below the lighthouses.
 	replica *registry.Replica
+	worker  *eventloop.Worker
 	// portal and sockets are nil above the lowest level.
 	portal  *portal.Portal
 	sockets *phonenet.Sockets
@@ -213,6 +214,8 @@ func (r *Router) Run(ctx context.Context) error {
 	goroutines.Go(func() { r.awaitDrain(ctx); stop() })
 	if current.View.Self.Level == topology.Lighthouse {
 		goroutines.Go(func() { r.monitorServices(ctx) })
+		// After a panic in a task, the event loop runs the same code for that frame.
+		goroutines.Go(func() { _ = r.runRecovered(func() error { r.worker.Run(ctx); return nil }) })
 	}
 	if r.adminListener != nil {
 		goroutines.Go(func() { r.serveAdmin(ctx) })
@@ -223,7 +226,7 @@ func (r *Router) Run(ctx context.Context) error {
 			goroutines.Go(func() { r.acmeManager.Run(ctx) })
 		}
 	}
-	err := r.runLoop(ctx)
+	err := r.runRecovered(func() error { return r.loop.Run(ctx, r.outerCore) })
 	stop()
 	goroutines.Wait()
 	r.connector.Close()
@@ -231,12 +234,13 @@ func (r *Router) Run(ctx context.Context) error {
 	return err
 }
 
-func (r *Router) runLoop(ctx context.Context) (err error) {
+// runRecovered logs a panic of run without its values, and returns errPanic for it.
+func (r *Router) runRecovered(run func() error) (err error) {
 	defer func() {
 		if recovered := recover(); recovered != nil {
 			logging.LogPanic(r.logger, recovered)
 			err = errPanic
 		}
 	}()
-	return r.loop.Run(ctx, r.outerCore)
+	return run()
 }

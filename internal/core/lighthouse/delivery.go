@@ -171,7 +171,7 @@ func (l *Lighthouse) openBoxKey(now clock.Time, forward *signaling.Forward, sour
 		l.refuseForward(now, forward, source.group, wire.ReasonOverload, "lighthouse_overload")
 		return key, false
 	}
-	if key, isOpened = forward.Callee.OpenKey(l.keyring); !isOpened {
+	if key, isOpened = l.task.decapsulate(l.keyring, forward.Callee.GetKeyRequest()); !isOpened {
 		l.Metrics.CountDrop("invalid_box")
 	}
 	return key, isOpened

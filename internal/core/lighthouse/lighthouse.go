@@ -69,6 +69,8 @@ type Lighthouse struct {
 	heldClaims      []*heldClaim
 	standbyRequests []standbyRequest
 	buffers         buffers
+	// task is that of the frame in HandleFrame, or nil.
+	task *task
 }
 
 // buffers holds what a lighthouse copies from a frame. Advance erases it.
@@ -78,6 +80,8 @@ type buffers struct {
 	opened, plaintext [wire.MaxPayloadSize]byte
 	output            [wire.MaxFrameSize]byte
 	maskedBody        [signaling.MaxBodySize]byte
+	// latestTaskBox keeps the fragments of one invite from having a task each.
+	latestTaskBox signaling.Box
 }
 
 // New returns a lighthouse core that drives replica. The driver may reload keyring between calls.
@@ -145,6 +149,8 @@ func (l *Lighthouse) Advance(now clock.Time) (clock.Time, error) {
 
 // HandleFrame implements node.Core.
 func (l *Lighthouse) HandleFrame(now clock.Time, frame node.Frame) {
+	l.task, _ = frame.Task.(*task)
+	defer func() { l.task = nil }()
 	var forward signaling.Forward
 	// The fence relies on this bound, and links permit a longer one.
 	fromLighthouse := frame.From.Level == topology.Lighthouse

@@ -142,7 +142,7 @@ func (l *Lighthouse) processRegistration(now clock.Time, origin *requestContext,
 // openRegistrationKey returns the phone-lighthouse key, and for a resumption the member too.
 func (l *Lighthouse) openRegistrationKey(envelope *signaling.Envelope) (handlePlaintext, bool) {
 	if envelope.Kind == signaling.EnvelopeFull {
-		key, opened := l.keyring.Decapsulate(envelope.Generation, envelope.Encapsulation, signaling.KeyLabel)
+		key, opened := l.task.decapsulate(l.keyring, envelope.GetKeyRequest())
 		return handlePlaintext{key: key}, opened
 	}
 	member, opened := l.openHandle(handle.KindResume, envelope.Resume[:])
@@ -161,7 +161,7 @@ func (l *Lighthouse) mayResume(envelope *signaling.Envelope, member *handlePlain
 func (l *Lighthouse) verifyProof(kind signaling.EnvelopeKind, member *handlePlaintext, registration *signaling.Registration) bool {
 	if kind == signaling.EnvelopeFull {
 		certificate := &registration.Certificate
-		if certificate.GetHome() != l.view.Self.Home || !certificate.Verify(l.view.ListMemberSigners()) || !registration.VerifySignature(&member.key) {
+		if !l.task.verifyProof(newProof(l.view, &member.key, registration)) {
 			return false
 		}
 		member.identity, member.certificateExpiry = certificate.GetID(), certificate.GetExpiry().Unix()

@@ -28,6 +28,8 @@ type buffer struct {
 	// queueTime is when the buffer was queued. Once it is in flight, it is when it was first sent.
 	queueTime clock.Time
 	from      topology.RouterID
+	// job is nil unless the buffer is in an input queue, and the Worker has accepted its frame.
+	job Job
 
 	// isAdmitted is node.Route.IsAdmitted.
 	isAdmitted bool

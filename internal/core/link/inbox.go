@@ -18,13 +18,10 @@ func (i *inbox) pushFrame(buffers *pool, fragments *queue) {
 	}
 }
 
-// popFrame removes the oldest frame of class, or returns nil. It returns the frame's first buffer and its whole
+// popFrame removes the oldest frame of class, which must exist. It returns the frame's first buffer and its whole
 // payload. The caller must erase both.
 func (i *inbox) popFrame(buffers *pool, class wire.Class) (first *buffer, payload []byte) {
 	q := &i.classQueues[class]
-	if q.head == nil {
-		return nil, nil
-	}
 	first = q.pop()
 	if first.isLast {
 		return first, first.getPayload()

@@ -67,6 +67,7 @@ type Mesh struct {
 
 	pool    pool
 	inbound inbox
+	worker  Worker
 	output  transmitter
 	counts  Counts
 
@@ -185,7 +186,7 @@ func (m *Mesh) resetLink(p *peer) {
 func (m *Mesh) Step(core node.Core) (clock.Time, error) {
 	m.readClock()
 	m.stalls.addStep(m.now, m.now.Sub(m.nextStep))
-	hasBacklog := m.deliverFrames(core)
+	deliveryTime := m.deliverFrames(core)
 	if m.now >= m.nextRefresh {
 		m.refreshLinks()
 	}
@@ -203,9 +204,9 @@ func (m *Mesh) Step(core node.Core) (clock.Time, error) {
 	if len(m.active) > 0 {
 		m.readClock()
 	}
-	next = min(next, costTime, quarantineTime, m.serveActivePeers(m.now, m.serveLink), m.nextRefresh, m.getSampleTime(m.now))
+	next = min(next, deliveryTime, costTime, quarantineTime, m.serveActivePeers(m.now, m.serveLink), m.nextRefresh, m.getSampleTime(m.now))
 	m.nextStep, m.isTimeCurrent = max(next, m.now), false
-	if hasBacklog || m.hasPeerChanged {
+	if m.hasPeerChanged {
 		m.nextStep = m.now
 	}
 	return m.nextStep, nil

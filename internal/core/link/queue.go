@@ -90,15 +90,6 @@ func (q *queue) takeAll(source *queue) {
 // classQueues holds one queue for each class.
 type classQueues [wire.ClassCount]queue
 
-func (c *classQueues) hasFrames() bool {
-	for class := range c {
-		if c[class].head != nil {
-			return true
-		}
-	}
-	return false
-}
-
 // getOldestWait returns how long the oldest frame has waited.
 func (c *classQueues) getOldestWait(now clock.Time) (wait time.Duration) {
 	for class := range c {

@@ -89,38 +89,46 @@ func (m *Mesh) queueFrames(p *peer, h *header, data []byte, mayBeDuplicate bool)
 		}
 		b := m.pool.allocate(payload)
 		b.fragment, b.deadline, b.queueTime, b.from = f, baseTime.Add(min(lifetime, timing.MaxFrameLifetime)), m.now, p.router.ID
+		input := &m.inbound.classQueues[f.class]
+		previousLength := input.length
 		if !p.addFragment(&m.pool, &m.inbound, b, h.original) {
 			return false
+		}
+		if input.length > previousLength {
+			m.startJob(p, input.tail)
 		}
 	}
 	return true
 }
 
-// deliverFrames serves rounds of the input queues for up to timing.DeliverySlice. It reports whether
-// frames remain.
-func (m *Mesh) deliverFrames(core node.Core) (hasBacklog bool) {
+// deliverFrames serves rounds of the input queues for up to timing.DeliverySlice. It returns when
+// the next frame is due.
+func (m *Mesh) deliverFrames(core node.Core) clock.Time {
 	sliceEnd := m.now.Add(timing.DeliverySlice)
 	m.delay.addStep(m.now, m.inbound.getOldestWait(m.now))
-	for m.inbound.hasFrames() {
-		if m.now >= sliceEnd {
-			return true
+	for {
+		if next := m.inbound.getDeliveryTime(); next > m.now || m.now >= sliceEnd {
+			return next
 		}
 		for class := range wire.ClassCount {
 			for range classLimits[class].quota {
-				b, payload := m.inbound.popFrame(&m.pool, class)
-				if b == nil {
+				if m.inbound.classQueues[class].getDeliveryTime() > m.now {
 					break
 				}
+				b, payload := m.inbound.popFrame(&m.pool, class)
 				m.deliverFrame(core, b, payload)
 			}
 		}
 		m.readClock()
 	}
-	return false
 }
 
-// deliverFrame hands a frame to core, and erases its first buffer b and its payload.
+// deliverFrame hands a frame to core, and erases its first buffer b, its payload and its task.
 func (m *Mesh) deliverFrame(core node.Core, b *buffer, payload []byte) {
+	var task node.Task
+	if b.job != nil {
+		task = b.job.TakeTask()
+	}
 	switch p := m.peersByID[b.from]; {
 	case hasExpired(b.deadline, m.now):
 		m.config.Metrics.CountDrop("link_expired")
@@ -129,11 +137,14 @@ func (m *Mesh) deliverFrame(core node.Core, b *buffer, payload []byte) {
 	default:
 		m.counts.Received[b.class]++
 		m.confirmationTime = min(b.queueTime, m.getLinkConfirmationTime(p))
-		frame := node.Frame{From: p.router, Class: b.class, Deadline: b.deadline, Payload: payload}
+		frame := node.Frame{From: p.router, Class: b.class, Deadline: b.deadline, Payload: payload, Task: task}
 		if !m.handleSiblingFrame(p, &frame) && !m.handleQuarantineNotice(p, &frame) && !m.handleStopNotice(p, &frame) {
 			core.HandleFrame(m.now, frame)
 		}
 		m.confirmationTime = clock.Never
+	}
+	if task != nil {
+		task.Erase()
 	}
 	if !b.isLast {
 		clear(payload)

@@ -27,6 +27,8 @@ type Frame struct {
 	Deadline clock.Time
 	// Payload is valid until HandleFrame returns. The core may overwrite it.
 	Payload []byte
+	// Task is nil, or the frame's result of TaskSource.NewTask after it has run. It is valid as long as Payload.
+	Task Task
 }
 
 // Status is what a core advertises to all its neighbors.

@@ -83,6 +83,9 @@ func (r *Router) startProcess() {
 		core := lighthouse.New(environment, r.view, &p.keyring, p.replica)
 		core.SetPushSender(func(gateway netip.AddrPort, datagram []byte) bool { return p.sendPushRequest(core, gateway, datagram) })
 		p.core, enforcer = core, core
+		if r.ID%2 == 0 { // Each group then has members with and without tasks.
+			p.mesh.SetWorker(inlineWorker{core})
+		}
 	}
 	if n.config.DistributesUpdates {
 		p.distributor = distribution.New(environment, r.view, p.core, enforcer, p)

@@ -119,9 +119,9 @@ func (b *Box) getSpare() []byte {
 
 func (b *Box) getBlock() *crypt.Block { return (*crypt.Block)(b[boxSealedOffset:]) }
 
-// OpenKey costs one X25519 operation. It fails for a key generation that keyring lacks.
-func (b *Box) OpenKey(keyring *handle.Keyring) (BoxKey, bool) {
-	return keyring.Decapsulate(b[0], crypt.Encapsulation(b[1:]), boxLabel)
+// GetKeyRequest returns the request for which a group's keyring returns its BoxKey.
+func (b *Box) GetKeyRequest() handle.KeyRequest {
+	return handle.KeyRequest{Generation: b[0], Encapsulation: crypt.Encapsulation(b[1:]), Label: boxLabel}
 }
 
 // OpenCallee returns the callee, if key is that of its group.

@@ -30,7 +30,7 @@ func TestTransitBoxNamesOnlyTheNextGroup(t *testing.T) {
 		require.False(t, isOpened)
 	}
 
-	key, hasKey := box.OpenKey(transit)
+	key, hasKey := transit.DecapsulateOrReuse(box.GetKeyRequest(), nil)
 	require.True(t, hasKey)
 	group, inner := box.Unwrap(&key)
 	require.Equal(t, destinationKey.ID, group)
@@ -58,7 +58,7 @@ func TestBoxesHaveNoConstantBytes(t *testing.T) {
 	for range 32 {
 		direct, _ := SealBox(destinationKey, identity.ID{9}, random)
 		outer, _ := SealTransitBox(transitKey, destinationKey, identity.ID{9}, random)
-		key, _ := outer.OpenKey(transit)
+		key, _ := transit.DecapsulateOrReuse(outer.GetKeyRequest(), nil)
 		_, inner := outer.Unwrap(&key)
 		for kind, box := range []Box{direct, outer, inner} {
 			for index, value := range box {

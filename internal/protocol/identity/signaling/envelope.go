@@ -84,6 +84,11 @@ func (e *Envelope) Parse(source []byte) bool {
 	return codec.Parse(source, func(c *codec.Codec) { e.transcode(c) })
 }
 
+// GetKeyRequest returns the request for which a group's keyring returns the key of an EnvelopeFull.
+func (e *Envelope) GetKeyRequest() handle.KeyRequest {
+	return handle.KeyRequest{Generation: e.Generation, Encapsulation: e.Encapsulation, Label: KeyLabel}
+}
+
 // DeriveResumeSecret returns the secret in the resume handle of a reply that was sealed under key.
 func DeriveResumeSecret(key *crypt.LayerKey) crypt.LayerKey { return key.Derive("resume secret", nil) }
 

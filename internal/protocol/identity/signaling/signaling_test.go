@@ -117,7 +117,7 @@ func TestBoxOpensOnlyUnmodified(t *testing.T) {
 }
 
 func openBox(box Box, keyring *handle.Keyring) (Locator, bool) {
-	key, hasKey := box.OpenKey(keyring)
+	key, hasKey := keyring.DecapsulateOrReuse(box.GetKeyRequest(), nil)
 	callee, isOpened := box.OpenCallee(&key)
 	return callee, hasKey && isOpened
 }

@@ -1,0 +1,12 @@
+package timing
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWaitForAWorkerIsNeitherSlownessNorOverload(t *testing.T) {
+	require.Less(t, MaxWorkerWait+MaxTimerDeferral, LinkSlownessTolerance)
+	require.Less(t, MaxWorkerWait+MaxTimerDeferral, AdmissionTarget)
+}
