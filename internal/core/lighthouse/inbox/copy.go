@@ -52,7 +52,7 @@ func (s *Store) iterateRange(keys Range) iter.Seq2[Key, *inbox] {
 		index, _ := s.findIndex(&keys.First)
 		for slot := keys.First.Slot; slot < min(keys.End.Slot+1, topology.SlotCount); slot++ {
 			for _, b := range s.getSlot(int(slot))[index:] {
-				if key := (Key{slot, b.identity}); !keys.contains(&key) || !yield(key, b) {
+				if key := (Key{slot, b.identity}); !keys.contains(&key) || !yield(key, b.inbox) {
 					return
 				}
 			}

@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/vanterra/mist/internal/protocol/identity"
@@ -12,11 +13,18 @@ import (
 // Store holds the inboxes of a group. Its zero value is empty.
 type Store struct {
 	// slots holds the nonempty inboxes of each slot, sorted by identity. It is nil until there is one.
-	slots  *[topology.SlotCount][]*inbox
+	slots  *[topology.SlotCount][]slotEntry
 	totals Totals
 	// copied holds the positions of the ranges that are ahead of the applied entries.
 	copied   positionMap
 	erasures erasureLog
+}
+
+// slotEntry has the start of the inbox's identity, so that a search reads no other inbox. Each would miss the cache. The prefix
+// is too short to name a member in an array that the slot has outgrown.
+type slotEntry struct {
+	*inbox
+	prefix uint8
 }
 
 // Totals sums up a store.
@@ -39,7 +47,7 @@ func (s *Store) GetTotals() Totals { return s.totals }
 // IsInitial reports whether the store has the contents of its zero value.
 func (s *Store) IsInitial() bool { return s.totals.InboxCount == 0 && len(s.copied.steps) == 0 }
 
-func (s *Store) getSlot(slot int) []*inbox {
+func (s *Store) getSlot(slot int) []slotEntry {
 	if s.slots == nil {
 		return nil
 	}
@@ -47,8 +55,11 @@ func (s *Store) getSlot(slot int) []*inbox {
 }
 
 func (s *Store) findIndex(key *Key) (index int, found bool) {
-	return slices.BinarySearchFunc(s.getSlot(int(key.Slot)), key.Identity, func(b *inbox, id identity.ID) int {
-		return bytes.Compare(b.identity[:], id[:])
+	return slices.BinarySearchFunc(s.getSlot(int(key.Slot)), key.Identity, func(entry slotEntry, id identity.ID) int {
+		if entry.prefix != id[0] {
+			return cmp.Compare(entry.prefix, id[0])
+		}
+		return bytes.Compare(entry.identity[:], id[:])
 	})
 }
 
@@ -59,7 +70,7 @@ func (s *Store) findInbox(id *identity.ID) *inbox {
 	}
 	key := getKey(id)
 	if index, found := s.findIndex(&key); found {
-		return s.slots[key.Slot][index]
+		return s.slots[key.Slot][index].inbox
 	}
 	return nil
 }
@@ -93,15 +104,15 @@ func (s *Store) GetDroppedCount(id *identity.ID) uint32 {
 // updateInbox passes the inbox at key, which may be empty, to update.
 func (s *Store) updateInbox(key *Key, update func(*inbox)) {
 	if s.slots == nil {
-		s.slots = new([topology.SlotCount][]*inbox)
+		s.slots = new([topology.SlotCount][]slotEntry)
 	}
 	index, found := s.findIndex(key)
 	if found {
-		s.totals.add(s.slots[key.Slot][index], -1)
+		s.totals.add(s.slots[key.Slot][index].inbox, -1)
 	} else {
-		s.slots[key.Slot] = slices.Insert(s.slots[key.Slot], index, &inbox{identity: key.Identity})
+		s.slots[key.Slot] = slices.Insert(s.slots[key.Slot], index, slotEntry{&inbox{identity: key.Identity}, key.Identity[0]})
 	}
-	b := s.slots[key.Slot][index]
+	b := s.slots[key.Slot][index].inbox
 	update(b)
 	if b.isEmpty() {
 		s.slots[key.Slot] = slices.Delete(s.slots[key.Slot], index, index+1)
@@ -116,7 +127,8 @@ func (s *Store) updateSlot(slot int, update func(*Key, *inbox)) {
 		return
 	}
 	key := Key{Slot: uint16(slot)}
-	s.slots[slot] = slices.DeleteFunc(s.slots[slot], func(b *inbox) bool {
+	s.slots[slot] = slices.DeleteFunc(s.slots[slot], func(entry slotEntry) bool {
+		b := entry.inbox
 		s.totals.add(b, -1)
 		key.Identity = b.identity
 		update(&key, b)
