@@ -2,6 +2,7 @@ package lighthouse
 
 import (
 	"crypto/ed25519"
+	"slices"
 
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/crypt"
@@ -14,6 +15,10 @@ import (
 
 // A task only predicts the public-key operations of a frame. The lighthouse reuses a result if all of its inputs equal the current ones,
 // so neither a wrong prediction nor a change of the view or the keys can affect a check. See journal/leader-headroom.md.
+
+// maxInspectionGroupCount bounds the homes in which a leader opens a caller's wake twice, to find its box early. That costs a
+// fifteenth of the box, and gains nothing if the callee is in another group.
+const maxInspectionGroupCount = 8
 
 // task implements node.Task for a login or a box.
 type task struct {
@@ -47,50 +52,81 @@ func (p *proof) verify() bool {
 func (l *Lighthouse) NewTask(frame node.Frame) node.Task {
 	switch fromLighthouse := frame.From.Level == topology.Lighthouse; {
 	case !fromLighthouse && frame.Class == wire.ClassRegister:
-		return l.newLoginTask(frame.Payload)
+		return l.newRegistrationTask(frame.Payload)
 	case fromLighthouse && frame.Class == wire.ClassInvite:
-		return l.newBoxTask(frame.Payload, frame.From.Group)
+		return l.newForwardTask(frame.Payload, frame.From.Group)
 	default:
 		return nil
 	}
 }
 
-func (l *Lighthouse) newLoginTask(payload []byte) node.Task {
+func (l *Lighthouse) newRegistrationTask(payload []byte) node.Task {
 	var up wire.Up
 	var envelope signaling.Envelope
-	if !up.Parse(payload, topology.Spine) || !envelope.Parse(up.Payload) || envelope.Kind != signaling.EnvelopeFull || !l.replica.IsLeader() || !l.replica.HasRoom(false) {
+	switch {
+	case !l.replica.HasRoom(false) || !up.Parse(payload, topology.Spine) || !envelope.Parse(up.Payload):
+		return nil
+	case envelope.Kind == signaling.EnvelopeFull:
+		return l.newKeyTask(envelope.GetKeyRequest(), envelope.Sealed)
+	case envelope.Kind == signaling.EnvelopeResume && up.Priority == wire.PriorityNewCall && len(l.otherGroups) < maxInspectionGroupCount:
+		return l.newWakeTask(&envelope)
+	default:
 		return nil
 	}
-	login := new(task)
-	if !l.keyring.PrepareDecapsulation(&login.decapsulation, envelope.GetKeyRequest()) {
-		return nil
-	}
-	login.sealed, login.view = append(login.sealed, envelope.Sealed...), l.view
-	return login
 }
 
-// newBoxTask serves a forward of senderGroup, or one that a follower has referred.
-func (l *Lighthouse) newBoxTask(payload []byte, senderGroup topology.GroupID) node.Task {
+// newWakeTask serves the invite in a resumed registration, if its callee is in this group.
+func (l *Lighthouse) newWakeTask(envelope *signaling.Envelope) node.Task {
+	var registration signaling.Registration
+	var invite signaling.Submission
+	member, isOpened := l.openRegistrationKey(envelope)
+	if !isOpened {
+		return nil
+	}
+	plaintext, isAuthentic := member.key.Open(l.buffers.opened[:0], crypt.Uplink, envelope.Sealed)
+	if !isAuthentic || !registration.Parse(plaintext, envelope.Kind) || !invite.Parse(registration.Invite) || invite.CalleeGroup != l.view.Self.Group {
+		return nil
+	}
+	return l.newBoxTask(&invite.Callee)
+}
+
+// newForwardTask serves a forward of senderGroup, or one that a follower has referred.
+func (l *Lighthouse) newForwardTask(payload []byte, senderGroup topology.GroupID) node.Task {
 	var message referral
 	var forward signaling.Forward
 	if message.parse(payload) && message.kind == signaling.KindReferForward {
 		payload, senderGroup = message.payload, message.senderGroup
 	}
-	if !forward.Parse(payload) || !forward.Kind.IsAddressedByIdentity() || forward.IsShortRefresh() {
+	switch {
+	case !forward.Parse(payload) || !forward.Kind.IsAddressedByIdentity() || forward.IsShortRefresh():
+		return nil
+	case l.isRegionalNeighbor(senderGroup): // Any member of a transit group opens the box of every transmission.
+		return l.newKeyTask(forward.Callee.GetKeyRequest(), nil)
+	default:
+		return l.newBoxTask(&forward.Callee)
+	}
+}
+
+// newBoxTask returns nil unless box is new to the leader.
+func (l *Lighthouse) newBoxTask(box *signaling.Box) node.Task {
+	if !l.replica.IsLeader() || *box == l.buffers.latestTaskBox {
 		return nil
 	}
-	// Only a transit group opens the box of every fragment and transmission.
-	if !l.isRegionalNeighbor(senderGroup) {
-		if _, isOpened := l.calls.FindCallee(&forward.Callee); isOpened || !l.replica.IsLeader() || forward.Callee == l.buffers.latestTaskBox {
-			return nil
-		}
-		l.buffers.latestTaskBox = forward.Callee
-	}
-	box := new(task)
-	if !l.keyring.PrepareDecapsulation(&box.decapsulation, forward.Callee.GetKeyRequest()) {
+	if _, isOpened := l.calls.FindCallee(box); isOpened {
 		return nil
 	}
-	return box
+	l.buffers.latestTaskBox = *box
+	return l.newKeyTask(box.GetKeyRequest(), nil)
+}
+
+// newKeyTask returns a task that gets the key of request, and checks the proof in sealed unless that is empty.
+func (l *Lighthouse) newKeyTask(request handle.KeyRequest, sealed []byte) node.Task {
+	created := new(task)
+	if !l.keyring.PrepareDecapsulation(&created.decapsulation, request) {
+		return nil
+	}
+	created.sealed, created.view = slices.Clone(sealed), l.view
+	return created
 }
 
 // Run implements node.Task.

@@ -109,3 +109,24 @@ func TestOnlyAnUnopenedBoxAtTheLeaderHasATask(t *testing.T) {
 	f.run(timing.MaxWorkerWait)
 	require.Nil(t, f.NewTask(frame), "the attempt holds the contents of the box")
 }
+
+func TestWakeHasATaskOnlyIfItCallsAMemberOfThisGroup(t *testing.T) {
+	f := newCallFixture(t)
+	secret := signaling.DeriveResumeSecret(&f.caller.key)
+	envelope := signaling.Envelope{Kind: signaling.EnvelopeResume, Resume: f.caller.reply.Resume}
+	key := signaling.DeriveResumedKey(&secret, &envelope.Salt)
+	for group, expectsTask := range map[topology.GroupID]bool{1: true, 2: false} {
+		invite, registration := f.newInvite(f.callee), f.caller.registration
+		invite.IsProvisional, invite.CalleeGroup = true, group
+		registration.Takeover, registration.Invite = false, invite.Append(nil)
+		envelope.Sealed = key.Seal(nil, crypt.Uplink, registration.Append(nil, envelope.Kind))
+		up := wire.Up{Route: f.caller.spineHandle[:], Priority: wire.PriorityNewCall, Payload: envelope.Append(nil)}
+		created := f.NewTask(node.Frame{From: &spineRouter, Class: wire.ClassRegister, Payload: up.Append(nil, topology.Spine)})
+		require.Equal(t, expectsTask, created != nil, "group %d", group)
+		if expectsTask {
+			boxKey, _ := created.(*task).decapsulation.Run()
+			callee, _ := invite.Callee.OpenCallee(&boxKey)
+			require.Equal(t, signaling.NewLocator(&f.calleeID), callee)
+		}
+	}
+}
