@@ -26,6 +26,8 @@ type task struct {
 	// sealed is the registration of a login, and empty for a box. view is the one at its arrival.
 	sealed []byte
 	view   *topology.View
+	// plaintext is that of sealed. A buffer in Run would move to the heap, and stay there.
+	plaintext []byte
 	// checkedProof is zero unless Run has found a proof in sealed.
 	checkedProof proof
 	isProofValid bool
@@ -135,9 +137,9 @@ func (t *task) Run() {
 	if !isOpened || len(t.sealed) == 0 {
 		return
 	}
-	var buffer [wire.MaxPayloadSize]byte
 	var registration signaling.Registration
-	if plaintext, isAuthentic := key.Open(buffer[:0], crypt.Uplink, t.sealed); isAuthentic && registration.Parse(plaintext, signaling.EnvelopeFull) {
+	t.plaintext, isOpened = key.Open(nil, crypt.Uplink, t.sealed)
+	if isOpened && registration.Parse(t.plaintext, signaling.EnvelopeFull) {
 		t.checkedProof = newProof(t.view, &key, &registration)
 		t.isProofValid = t.checkedProof.verify()
 	}
@@ -146,6 +148,7 @@ func (t *task) Run() {
 // Erase implements node.Task.
 func (t *task) Erase() {
 	clear(t.sealed)
+	clear(t.plaintext)
 	*t = task{}
 }
 

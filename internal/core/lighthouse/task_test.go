@@ -1,6 +1,7 @@
 package lighthouse
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"testing"
 
@@ -83,10 +84,12 @@ func TestErasedTaskHoldsNothing(t *testing.T) {
 	f := newFixture(t)
 	phone := f.newPhone(1)
 	login := f.newLoginFrame(phone, phone).Task.(*task)
-	sealed := login.sealed
+	sealed, plaintext := login.sealed, login.plaintext
+	require.NotEmpty(t, plaintext)
 	login.Erase()
 	require.Zero(t, *login)
 	require.Equal(t, make([]byte, len(sealed)), sealed)
+	require.Equal(t, make([]byte, len(plaintext)), plaintext)
 }
 
 func TestOnlyAnUnopenedBoxAtTheLeaderHasATask(t *testing.T) {
@@ -129,4 +132,23 @@ func TestWakeHasATaskOnlyIfItCallsAMemberOfThisGroup(t *testing.T) {
 			require.Equal(t, signaling.NewLocator(&f.calleeID), callee)
 		}
 	}
+}
+
+func FuzzTask(f *testing.F) {
+	lighthouse := newFixture(f)
+	phone := lighthouse.newPhone(1)
+	forward := (&signaling.Forward{Kind: signaling.KindInvite, Body: signaling.PadBody(nil)}).Append(nil)
+	f.Add(lighthouse.newLoginFrame(phone, phone).Payload)
+	f.Add(forward)
+	f.Add((&referral{kind: signaling.KindReferForward, payload: forward}).append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for from, class := range map[*topology.Router]wire.Class{&spineRouter: wire.ClassRegister, &otherLighthouse: wire.ClassInvite} {
+			payload := bytes.Clone(data)
+			if created := lighthouse.NewTask(node.Frame{From: from, Class: class, Payload: payload}); created != nil {
+				created.Run()
+				require.True(t, !created.(*task).isProofValid || created.(*task).checkedProof.certificate == phone.registration.Certificate)
+			}
+			require.Equal(t, data, payload)
+		}
+	})
 }
