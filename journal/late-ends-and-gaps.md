@@ -14,9 +14,9 @@ The leader cannot tell a lost end from a peer without coverage. The attacker is 
 | The portal keeps the end until the phone's next heartbeat | The portal then holds the mark, and losses above the portal remain. |
 | The phone's own schedule | That is the probe, every 50 s. A heartbeat does not pass the portal. A probe every 15 s would triple the frames of every connected call. |
 | All phones in calls probe after any router's failure | It marks nobody, and portals already ask for that after the outage of a whole group. After the loss of a site, every call would probe within 6 s, while the remaining routers are overloaded. That needs a measurement at full size. |
-| The portal confirms each end to the leader, which repeats only an unconfirmed one | A silent peer causes no repetition, and a caller cannot cause the loss. It needs a message from a portal to a lighthouse that names no phone, which the protocol lacks. |
+| The portal confirms each end to the leader, which repeats only an unconfirmed one | A silent peer causes no repetition. But a lost confirmation does, at a time that the caller knows. It also needs a message from a portal to a lighthouse that names no phone. |
 
-A fix is therefore possible, by either of the last two. The last is the better one.
+A loss that no router notices can therefore be repaired only on the phone's own schedule, or by a frame that can mark it. For the loss of a site, the probes of all calls remain to be tried.
 
 ## A gap of 5 to 10 s after a waking caller's first packet
 

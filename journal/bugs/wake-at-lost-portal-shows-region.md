@@ -7,5 +7,5 @@
 - **Fix:** a request names a reserved token for a handshake that is still in progress, also if it is no early request. If that portal is reported lost, refuses as closed, or ignores five handshakes, the next attachment is the token's successor.
   A committed request no longer prevents a redirect.
 - **Cost:** a wake that draws a dead portal which nobody has reported yet has one portal for about 3.5 s, and had for 1.1 s. Its redirect stays at the relays for 10 to 20 minutes, among those of the failed portal's other phones.
-- **What remains:** a wake still registers twice after a lost response that makes it replace both portals. One dead portal makes that more likely. A thin link registers again if the portal is only blocked.
+- **What remains:** a thin link registers again if the portal is only blocked. A lost response beside the dead portal was [a further case](lost-response-registers-twice.md).
 - **Tests:** `TestWakeAtAFailedPortalRegistersOnce`, `TestSuccessorOfAReservedTokenReceivesCalls`, `TestLostHandshakesOfAWakeCauseNoRedirect`.
