@@ -70,6 +70,8 @@ func TestFilesOfVersion1StillOpen(t *testing.T) {
 	require.NoError(t, err)
 	// The new signer encrypts the portals and the pass anew.
 	next.Directory.Version, next.Directory.Key, next.Directory.MemberPass = phoneDirectory.Version, phoneDirectory.Key, phoneDirectory.MemberPass
+	// The stored network does not tell when its router was revoked, so that revocation ends every earlier directory.
+	phoneDirectory.Revocations = topology.Revocations{OldestVersion: 3}
 	require.Equal(t, phoneDirectory, next.Directory, "the stored secrets must yield the same public keys")
 }
 
