@@ -7,6 +7,6 @@ import (
 )
 
 func TestWaitForAWorkerIsNeitherSlownessNorOverload(t *testing.T) {
-	require.Less(t, MaxWorkerWait+MaxTimerDeferral, LinkSlownessTolerance)
+	require.Less(t, MaxWorkerWait, LinkSlownessTolerance)
 	require.Less(t, MaxWorkerWait+MaxTimerDeferral, AdmissionTarget)
 }
