@@ -12,12 +12,16 @@ const (
 	usualRateTime  = 3 * time.Second
 	// surgeFactor exceeds what the retransmissions after a stall, or the load of a failed sibling, add to the recent rate.
 	surgeFactor = 1.5
+	// fullCPUSurgeFactor exceeds the noise of the recent rate.
+	fullCPUSurgeFactor = 1.25
 	// Below minUsualRate, the standard deviation of an interval's count is as large as a surge.
 	minUsualRate = 10 * minRate
 	// capacityHeadroom times the usual rate bounds the first estimate of the capacity, unless the path has just carried more.
 	capacityHeadroom = 1.3
 	// idleDelayGrowth is the derivative at which idleDelay may rise. The delay of a load that exceeds the capacity by 1% outruns it.
 	idleDelayGrowth = 0.01
+	// fullCPUIdleDelayGrowth is lower, because on full CPUs the load itself causes a delay that rises slowly.
+	fullCPUIdleDelayGrowth = idleDelayGrowth / 10
 )
 
 // detector tells an overload from the backlog after a stall. Both raise the delay, but after a stall it falls for as long as
@@ -44,7 +48,7 @@ func smoothRate(average, sample float64, elapsed, timeConstant time.Duration) fl
 func (d *detector) addInterval(settings *settings, ended *interval, elapsed, nextDelay time.Duration, isLimiting bool) {
 	admittedRate, delay := ended.admittedCost/elapsed.Seconds(), ended.delaySum/time.Duration(ended.sampleCount)
 	// A backlog and its retransmissions arrive in one burst, whereas a surge continues.
-	isSurge := min(d.recentRate, admittedRate) > surgeFactor*max(d.usualRate, minUsualRate)
+	loadGrowth := min(d.recentRate, admittedRate) / max(d.usualRate, minUsualRate)
 	d.recentRate = smoothRate(d.recentRate, admittedRate, elapsed, recentRateTime)
 	d.usualRate = max(smoothRate(d.usualRate, admittedRate, elapsed, usualRateTime), minUsualRate)
 	d.delay, d.delayGrowth = delay, float64(delay-d.delay)/float64(elapsed)
@@ -54,13 +58,13 @@ func (d *detector) addInterval(settings *settings, ended *interval, elapsed, nex
 		d.carriedRate = d.recentRate
 	}
 
-	tolerance := timing.AdmissionTolerance
+	tolerance, idleGrowth := timing.AdmissionTolerance, idleDelayGrowth
 	if settings.areCPUsFull {
-		tolerance = min(d.idleDelay+timing.FullCPUTolerance, tolerance)
+		tolerance, idleGrowth = min(d.idleDelay+timing.FullCPUTolerance, tolerance), fullCPUIdleDelayGrowth
 	}
 	excess := ended.minDelay - settings.target - tolerance
 	if !isLimiting && excess <= 0 {
-		d.idleDelay += time.Duration(idleDelayGrowth * float64(elapsed))
+		d.idleDelay += time.Duration(idleGrowth * float64(elapsed))
 	}
 	d.idleDelay = min(d.idleDelay, ended.minDelay, timing.AdmissionTolerance)
 
@@ -76,7 +80,9 @@ func (d *detector) addInterval(settings *settings, ended *interval, elapsed, nex
 	default:
 		d.standingTime = min(d.standingTime+observedTime, settings.getDetectionTime(0))
 	}
-	d.isOverloaded = excess > 0 && !isDraining && (isSurge && !settings.isLastResort || d.standingTime >= detectionTime)
+	d.isOverloaded = excess > 0 && !isDraining && (loadGrowth > surgeFactor && !settings.isLastResort || d.standingTime >= detectionTime)
+	// Full CPUs have no room for a surge, and its delay would show only once a second of it has been admitted.
+	d.isOverloaded = d.isOverloaded || settings.areCPUsFull && loadGrowth > fullCPUSurgeFactor && delay > d.idleDelay+timing.FullCPUTolerance
 }
 
 // estimateCapacity returns the first estimate of an overload. The growth of the delay would be no measure, because a stall or one busy
@@ -85,8 +91,8 @@ func (d *detector) estimateCapacity(settings *settings) float64 {
 	switch {
 	case settings.isEager:
 		return min(d.recentRate, max(capacityHeadroom*d.usualRate, d.carriedRate))
-	case settings.areCPUsFull: // The recent rate includes the retransmissions that the delay has caused.
-		return max(min(d.recentRate, d.usualRate), d.carriedRate)
+	case settings.areCPUsFull: // They were full before the load rose.
+		return min(d.usualRate, max(d.recentRate, d.carriedRate))
 	default: // After a stall, the recent rate is far below the capacity.
 		return max(min(d.recentRate, capacityHeadroom*d.usualRate), d.carriedRate)
 	}

@@ -23,8 +23,8 @@
 // backlogs of a disk and of the push gateways have bounds in the packages registry and push.
 //
 // A limiter starts once its delay has been 50 ms above the target for 1 s without draining, or above 1 s for 300 ms, or at once in a surge.
-// That of an uplink waits only 100 ms. So does that of a portal whose CPUs are full, which also tolerates only 4 ms. A lighthouse's own limiter
-// is the last resort, and waits 3 s unless its delay exceeds 1 s.
+// That of an uplink waits only 100 ms. So does that of a portal whose CPUs are full, which also tolerates only 4 ms, and starts below its target in a surge.
+// A lighthouse's own limiter is the last resort, and waits 3 s unless its delay exceeds 1 s.
 //
 // A limiter admits at the rate that holds the delay at the target, and stops 2 s after its last refusal. It never limits admitted calls or
 // background work below the cost of 20 calls between awake phones a second. That floor is 3 for new calls, except on an uplink,

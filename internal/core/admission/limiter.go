@@ -272,6 +272,7 @@ func (l *Limiter) adjustRate(now clock.Time, nextDelay time.Duration) {
 		l.capacity = max(l.detector.estimateCapacity(&l.settings), minRate)
 		l.tokens, l.refillTime, l.refusalTime = minBucketDepth, now, now
 	case now.Sub(l.refusalTime) > timing.AdmissionHold && excess <= 0:
+		l.detector.idleDelay = max(l.detector.idleDelay, l.foreignDelay.delay)
 		*l = Limiter{settings: l.settings, detector: l.detector}
 		return
 	// The estimate stays put while a backlog drains or the rate is unused, or it would wind up.

@@ -89,7 +89,7 @@ func TestRateOfSleepingCallersDoesNotOscillate(t *testing.T) {
 		c.run(phaseSeconds*time.Second, callsPerSecond)
 		// Each refusal takes a sixtieth of a call.
 		maxRate := (float64(time.Second/sharedCallTime) - callsPerSecond/60) * 60 / 59
-		assert.Greater(t, float64(c.admittedCount)/phaseSeconds, 0.9*maxRate, "%v calls/s", callsPerSecond)
+		assert.Greater(t, float64(c.admittedCount)/phaseSeconds, max(0.9*maxRate, 0.8/sharedCallTime.Seconds()), "%v calls/s", callsPerSecond)
 		assert.Less(t, c.congestedTime, 2*time.Second, "%v calls/s", callsPerSecond)
 	}
 }

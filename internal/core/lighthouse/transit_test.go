@@ -73,7 +73,7 @@ func TestOverloadOfTheNextGroupIsRefusedToTheSender(t *testing.T) {
 	peer.SendDelay = 2 * time.Second
 	f.network.Peers[regionalLighthouse.ID] = peer
 	var refusalCount int
-	for range (timing.OverloadDetectionTime + 2*time.Second) / (10 * time.Millisecond) {
+	for range 200 {
 		f.now = f.now.Add(10 * time.Millisecond)
 		f.HandleFrame(f.now, node.Frame{From: &otherLighthouse, Class: wire.ClassInvite, Deadline: f.now.Add(time.Second), Payload: f.newTransitInvite(regionalLighthouse.Group).Append(nil)})
 		if sent, reply := f.network.TakeOne(t), new(signaling.Forward); sent.To == otherLighthouse.ID && reply.Parse(sent.Payload) && reply.Refusal.Reason == wire.ReasonOverload {

@@ -66,6 +66,8 @@ type outgoingInvite struct {
 	// hasReceipt is set while the callee's leader is known to hold the first fragment.
 	hasReceipt bool
 
+	// dialTime is when the application made the attempt. startTime omits the wake.
+	dialTime clock.Time
 	// isHeld is set until the phone has a binding.
 	isHeld bool
 	// isConfirming is set from the commit of a wake with a provisional invite until the attempt's first receipt. isResendDue
@@ -122,7 +124,7 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 		attempt.Timeout = timing.MaxAttempt
 	}
 	invite := &outgoingInvite{
-		id: inviteID, secret: secret, startTime: now, deadline: now.Add(attempt.Timeout), latestStartTime: clock.Never, yieldTime: clock.Never, isAdmittedWithWake: isAdmitted,
+		id: inviteID, secret: secret, dialTime: now, startTime: now, deadline: now.Add(attempt.Timeout), latestStartTime: clock.Never, yieldTime: clock.Never, isAdmittedWithWake: isAdmitted,
 	}
 	invite.peerRoute, invite.isHeld, invite.hidesSender = route, p.registration.binding.attachments == 0, attempt.WithholdCallerID
 	// The callee may already distrust the signer of the registered certificate. The reload changes a copy, so that
@@ -369,7 +371,16 @@ func (c *call) handleOverload(now clock.Time) {
 		c.abandonRefusedAttempt(now)
 	case !c.invite.isRefused:
 		// An earlier transmission may have been admitted. Giving up now would waste that work.
-		c.invite.isRefused, c.deadline = true, min(c.deadline, now.Add(timing.RefusalGrace))
+		c.startRefusalGrace(now)
+	}
+}
+
+// startRefusalGrace lets a refused attempt wait for another transmission that a router may have admitted. A refusal that has arrived
+// in time is also reported in time.
+func (c *call) startRefusalGrace(now clock.Time) {
+	c.invite.isRefused, c.deadline = true, min(c.deadline, now.Add(timing.RefusalGrace))
+	if reportTime := c.invite.dialTime.Add(timing.MaxRefusalDelay); now < reportTime {
+		c.deadline = min(c.deadline, reportTime)
 	}
 }
 

@@ -19,7 +19,7 @@ func (v *portalConnections) handleRefusedCallHandshake(now clock.Time, index int
 	if other.initiator != nil && !other.isCookiePending {
 		for _, c := range v.phone.calls.entries {
 			if c.isUnsent() && !c.invite.isRefused {
-				c.invite.isRefused, c.deadline = true, min(c.deadline, now.Add(timing.RefusalGrace))
+				c.startRefusalGrace(now)
 			}
 		}
 		return

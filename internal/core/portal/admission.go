@@ -2,6 +2,7 @@ package portal
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/vanterra/mist/internal/core/admission"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -74,7 +75,18 @@ func (p *Portal) admit(now clock.Time, from access.Endpoint, request admission.R
 	request.Source, request.MaxSourceShare = p.hashSource(from), maxSourceShare
 	p.relayGate.SetCPUsFull(p.AreCPUsFull())
 	p.relayGate.SetLoginBacklog(p.HasLoginBacklog(now))
-	return p.relayGate.Limiter.Admit(now, p.Network.GetQueueDelay()+p.relayGate.GetDelay()+p.spineDelay.Get(now), request)
+	return p.relayGate.Limiter.Admit(now, p.getPathDelay(now), request)
+}
+
+func (p *Portal) getPathDelay(now clock.Time) time.Duration {
+	return p.Network.GetQueueDelay() + p.relayGate.GetDelay() + p.spineDelay.Get(now)
+}
+
+// isRetransmissionFutile reports whether frame is a speculative retransmission of admitted work whose original probably still waits
+// in a queue. No limiter refuses such work, and each copy would lengthen that queue.
+func (p *Portal) isRetransmissionFutile(now clock.Time, frame *access.Request) bool {
+	return frame.Flags.IsSpeculative() && frame.Class != wire.ClassInCall && frame.Priority == wire.PriorityAdmittedCall &&
+		p.relayGate.IsLimiting() && p.getPathDelay(now) > timing.AdmissionTarget
 }
 
 // hashSource assigns an IPv4 address or an IPv6 /64 to a fair share, by multiply-shift hashing. No

@@ -123,6 +123,10 @@ func (p *Portal) forwardUp(now clock.Time, from access.Endpoint, entry *attachme
 	if !found {
 		return
 	}
+	if p.isRetransmissionFutile(now, request) {
+		p.Metrics.CountDrop("speculative_retransmission")
+		return
+	}
 	if request.Class != wire.ClassInCall {
 		if refusal, admitted := p.admitFrame(now, from, request); !admitted {
 			p.refuse(now, entry, request, refusal, "portal_overload")

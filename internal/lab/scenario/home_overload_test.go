@@ -57,6 +57,8 @@ func TestOverloadOfOneHomeRefusesNoCallOfTheOther(t *testing.T) {
 				network.WaitUntil(call.HasEnded)
 			}
 			admitted := slices.DeleteFunc(slices.Clone(stormCalls), func(call *simnet.Call) bool { return call.Reason == phone.ReasonOverload })
+			firstRefused := slices.IndexFunc(stormCalls, func(call *simnet.Call) bool { return call.Reason == phone.ReasonOverload })
+			require.Less(t, firstRefused, 3*callerCount, "the refusals start after the third round")
 			require.Less(t, len(admitted), len(stormCalls)*3/4, "nothing below the spines has refused")
 		})
 	}

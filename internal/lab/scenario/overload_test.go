@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,9 +55,7 @@ func startCallStorm(t *testing.T, network *simnet.Network, region topology.Group
 	for _, portal := range network.GetGroup(topology.Portal, region) {
 		portal.ReportedQueueDelay = 10 * timing.AdmissionTarget
 	}
-	network.Run(time.Second + timing.OverloadDetectionTime)
-	storm.calls, storm.dialTimes = nil, nil
-	network.Run(2 * time.Second)
+	network.Run(3*time.Second + timing.OverloadDetectionTime)
 	t.Cleanup(func() { storm.stop(network) })
 	return storm
 }
@@ -95,7 +94,9 @@ func TestHangupAfterARoamPassesAStormOfSleepingCallers(t *testing.T) {
 			require.Less(t, call.OutcomeTime-storm.dialTimes[index], 500*time.Millisecond)
 		}
 	}
-	require.Greater(t, refusedCount, len(storm.calls)/2)
+	firstRefused := slices.IndexFunc(storm.calls, func(call *simnet.Call) bool { return call.Reason == phone.ReasonOverload })
+	require.Greater(t, refusedCount, len(storm.calls[firstRefused:])/2)
+	require.Less(t, storm.calls[firstRefused].OutcomeTime-storm.dialTimes[0], 2*time.Second, "the refusals start late")
 }
 
 // startRefusedApplication returns a sleeping application whose attempt to the callee the portals have just refused.

@@ -13,6 +13,9 @@ const FullCPUBatchPeriod = MaxBatchPeriod / 2
 // the tolerable delay, so a busy home that carries its load is not throttled. The relay still starts to refuse before a spine.
 const HomeAdmissionTarget = AdmissionTolerance
 
+// MaxRefusalDelay is the time after the tap at which RefusalGrace ends, so that the user learns of a refusal within 2 s.
+const MaxRefusalDelay = 1900 * time.Millisecond
+
 // CallAdmissionLifetime is how long after the commit of a caller's wake its first attempt counts as admitted. It covers a TURN allocation.
 const CallAdmissionLifetime = 10 * time.Second
 
