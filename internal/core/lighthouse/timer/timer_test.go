@@ -28,7 +28,7 @@ func TestQueueYieldsEachElementAtItsLatestDueTime(t *testing.T) {
 			queue.Set(element, element.expectedTime)
 		}
 		for element := range queue.IterateDue(now) {
-			require.Equal(t, now, element.expectedTime)
+			require.Equal(t, element.expectedTime, now)
 			element.expectedTime = 0
 		}
 		for index := range elements {
