@@ -84,7 +84,7 @@ type peer struct {
 	outbox []byte
 }
 
-type linkState struct{ isConnected, isHealthy, isReady bool }
+type linkState struct{ isConnected, isHealthy, isReady, isStalling bool }
 
 func (p *peer) getRaftID() uint64 { return uint64(selfRaftID + p.memberIndex) }
 
@@ -157,7 +157,7 @@ func (g *group) getOtherPeer(peer *peer) *peer { return g.peers[len(g.peers)-pee
 func (g *group) pollLinks() (hasChanged bool) {
 	for _, peer := range g.peers {
 		state := g.environment.Network.GetPeer(peer.router.ID)
-		link := linkState{state.Connected, state.Healthy, state.Ready}
+		link := linkState{state.Connected, state.Healthy, state.Ready, state.Stalling}
 		if link.isConnected && !peer.link.isConnected {
 			peer.requestHello(true)
 		}

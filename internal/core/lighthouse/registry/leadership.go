@@ -133,8 +133,9 @@ func (l *leadership) advance(now clock.Time) {
 	l.scheduler.requestAdvance(now, l.proposalTime, l.grantor.renewalTime)
 }
 
+// canCommitWith takes the silence of a peer that stalls for another stall. If it is a partition, the lease ends the service.
 func (l *leadership) canCommitWith(peer *peer) bool {
-	return (peer.link.isHealthy || peer.hasResponded) && !l.demotion.isDemoted(peer)
+	return (peer.link.isHealthy || peer.link.isStalling || peer.hasResponded) && !l.demotion.isDemoted(peer)
 }
 
 // isWaiting reports whether the leader awaits an answer from its followers.
