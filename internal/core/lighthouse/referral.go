@@ -137,6 +137,12 @@ func (l *Lighthouse) findLeader() (topology.RouterID, bool) {
 	return 0, false
 }
 
+// isResponsive reports whether member answers, or has probably only stalled again.
+func (l *Lighthouse) isResponsive(member topology.RouterID) bool {
+	peer := l.Network.GetPeer(member)
+	return peer.Healthy || !peer.IsQuarantined && peer.Stalling
+}
+
 // sendToLeader sends message through the third member if the link to leader is worse than distance can explain. A call crosses
 // that link twice.
 func (l *Lighthouse) sendToLeader(leader topology.RouterID, message *referral, class wire.Class, deadline clock.Time) {
@@ -172,7 +178,7 @@ func (l *Lighthouse) sendCopies(forward *signaling.Forward, callee *signaling.Lo
 	message.phone.locator = *callee
 	encoded := message.append(l.buffers.output[:0])
 	for _, member := range l.otherMembers {
-		if l.Network.GetPeer(member).Healthy {
+		if l.isResponsive(member) {
 			l.Network.Send(member, wire.ClassInvite, source.deadline, encoded)
 		}
 	}

@@ -45,7 +45,7 @@ func (l *Lighthouse) shareRequest(now clock.Time, origin *requestContext) {
 	request := standbyRequest{origin.route.SpineGroup, origin.payload, origin.deadline}
 	encoded := codec.Append(l.buffers.output[:0], func(c *codec.Codec) { request.transcode(c) })
 	for _, member := range l.otherMembers {
-		if l.Network.GetPeer(member).Healthy {
+		if l.isResponsive(member) {
 			l.Network.Send(member, wire.ClassRegister, request.deadline, encoded)
 		}
 	}

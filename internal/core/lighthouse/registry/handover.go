@@ -2,6 +2,7 @@ package registry
 
 import (
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/vanterra/mist/internal/core/logging"
@@ -18,6 +19,8 @@ type handover struct {
 
 	// deadline is when the handover in progress is canceled, or else when the next may start.
 	deadline clock.Time
+	// isExtended is set once a stall has postponed the deadline of the handover in progress.
+	isExtended bool
 	// preferenceTimes holds, by memberIndex, when a member will have reached more spine groups than the
 	// leader for timing.SpineLossTimeout, or clock.Never.
 	preferenceTimes  [memberCount]clock.Time
@@ -57,6 +60,10 @@ func (h *handover) isFaster(follower *peer) bool {
 // whether a transfer is in progress, during which Raft accepts no proposal.
 func (h *handover) advance(now, yieldTime clock.Time) (isHandingOver bool) {
 	isHandingOver = h.consensus.raft.BasicStatus().LeadTransferee != raft.None
+	if isHandingOver && now.Sub(h.deadline) > timing.LinkSlownessTolerance && !h.isExtended {
+		// This member has stalled, so the request for its vote may be unread. Another entry would make that request fail.
+		h.deadline, h.isExtended = now.Add(timing.ReplicationRetryInterval), true
+	}
 	if isHandingOver && now >= h.deadline {
 		h.consensus.raft.TransferLeader(selfRaftID) // This cancels the transfer.
 		isHandingOver, h.deadline = false, now.Add(timing.HandoverRetryInterval)
@@ -64,12 +71,24 @@ func (h *handover) advance(now, yieldTime clock.Time) (isHandingOver bool) {
 	if successor := h.findSuccessor(now, yieldTime); successor != nil && now >= h.deadline {
 		h.group.environment.Logger.Info("handing over leadership", logging.KeyNeighbor, successor.router.Name, "spine_groups", int(h.group.spineLinks.groupCount),
 			"delay", h.group.environment.Network.GetStallDelay())
-		h.consensus.raft.TransferLeader(successor.getRaftID())
-		isHandingOver, h.deadline = true, now.Add(timing.MinElectionTimeout)
+		h.startTransfer(now, successor)
+		isHandingOver, h.deadline, h.isExtended = true, now.Add(timing.MinElectionTimeout), false
 	}
 	h.scheduler.requestAdvance(now, h.deadline, yieldTime)
 	h.scheduler.requestAdvance(now, h.preferenceTimes[:]...)
 	return isHandingOver
+}
+
+// startTransfer makes successor campaign. Raft would first await its acknowledgment of the last entry, which takes a round trip
+// and needs this member to run again. The link keeps the order of messages, so it suffices that the entry has been sent. If
+// the successor lacks the entry nevertheless, it loses an ordinary election.
+func (h *handover) startTransfer(now clock.Time, successor *peer) {
+	raftID, lastIndex := successor.getRaftID(), h.consensus.store.getLastPosition().Index
+	status := h.consensus.raft.Status()
+	h.consensus.raft.TransferLeader(raftID)
+	if progress := status.Progress[raftID]; progress.State == tracker.StateReplicate && progress.Match < lastIndex && progress.Next > lastIndex {
+		h.consensus.deliverMessages(now, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: new(raftID), Term: new(status.GetTerm())})
+	}
 }
 
 // findSuccessor returns the ready peer with the longest log, among those that would make a better leader, or nil.
