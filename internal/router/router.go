@@ -179,6 +179,7 @@ func (r *Router) initialize(loaded *bundle.Bundle) (err error) {
 	r.environment = node.Environment{
 		Network: monitoredNetwork{mesh, disputeMonitor}, Random: random, Metrics: r.metrics, Logger: r.logger,
 		ReadWallClock: func() time.Time { return r.wallClock.ReadTimeAt(mesh.GetTime()) }, GetBatchPeriod: r.loop.GetBatchPeriod,
+		GetIdleShare: r.loop.GetIdleShare,
 	}
 	return r.createCore(loaded, r.environment)
 }

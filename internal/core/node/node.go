@@ -168,6 +168,8 @@ type Environment struct {
 	ReadWallClock func() time.Time
 	// GetBatchPeriod returns for how long the driver collects input because CPU time is scarce. Nil means zero.
 	GetBatchPeriod func() time.Duration
+	// GetIdleShare returns the recent idle share, from 0 to 1, of the CPUs that a lighthouse may use. Stolen time is not idle. Nil means zero.
+	GetIdleShare func() float64
 }
 
 // AreCPUsFull reports whether the CPUs that the router may use have almost no idle time, even with batching.

@@ -163,6 +163,9 @@ func (l *Loop) awaitInput(now, deadline clock.Time) {
 // GetBatchPeriod returns the current period of the loop's iterations, or zero if it runs on demand.
 func (l *Loop) GetBatchPeriod() time.Duration { return l.pacer.getPeriod() }
 
+// GetIdleShare returns the value of node.Environment.GetIdleShare.
+func (l *Loop) GetIdleShare() float64 { return l.pacer.idleShare }
+
 // SetBacklogObserver lets the loop run less often on full CPUs while logins wait. It must be called before Run.
 func (l *Loop) SetBacklogObserver(observer node.BacklogObserver) { l.pacer.observer = observer }
 

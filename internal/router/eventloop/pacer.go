@@ -12,6 +12,9 @@ import (
 // minSampleIterations keeps a router that rarely runs from sampling the CPUs in every interval.
 const minSampleIterations = 10
 
+// idleSampleWeight averages the idle share over about a second, because one sample has few clock ticks.
+const idleSampleWeight = 0.25
+
 // periods is the sequence through which a pacer steps, one step per sample of the CPUs' utilization.
 // Each period divides the next, so that routers on different steps still wake together. A call crosses
 // 16 routers before it rings, and waits half a period at each. journal/batching.md has the measurements.
@@ -45,6 +48,8 @@ type pacer struct {
 	periodIndex         int
 	nextSample          clock.Time
 	iterationsPerSample int
+	// idleShare is a moving average of the samples. Only a lighthouse keeps it, because it would date the traffic of another level.
+	idleShare float64
 
 	iterationStart clock.Time
 	// isInputDense reports that a pause is likely to collect input. An empty one costs a wake-up.
@@ -89,7 +94,11 @@ func (p *pacer) startIteration(waitStart, now clock.Time) {
 	}
 	interval := clock.Time(timing.UtilizationInterval)
 	p.nextSample, p.iterationsPerSample = now+interval-now%interval, 0
-	switch utilization := p.readUtilization(); {
+	utilization := p.readUtilization()
+	if p.level == topology.Lighthouse {
+		p.idleShare += (1 - utilization - p.idleShare) * idleSampleWeight
+	}
+	switch {
 	case utilization > periods[p.periodIndex].raiseAbove:
 		p.periodIndex++
 	case utilization < periods[p.periodIndex].lowerBelow:

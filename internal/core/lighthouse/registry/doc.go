@@ -38,8 +38,8 @@
 //
 // A leader hands over when it drains, or when it has reached fewer spine groups than another member for 1.5 s. It also
 // does when a write has waited for its disk for 2 s plus seven times the latest commit's latency, so a group whose disks
-// are all slow keeps its leader. It does when the mean wait of its input, from stalls or a lack of CPU time, exceeds
-// twice a follower's by 20 ms. A former leader advertises twice its last such wait for 2 minutes, or until another leader
+// are all slow keeps its leader. It does when the mean wait of its input exceeds twice a follower's by 20 ms. Its
+// queue counts only if that follower has much more idle CPU time. A former leader advertises twice its highest recent wait for 2 minutes, or until another leader
 // has been much faster for 9 s, so a load that makes every leader slow gives each member one trial.
 //
 // # Moves

@@ -89,6 +89,7 @@ type testMember struct {
 	stallDelay  time.Duration
 	// leaderStallDelay is added to stallDelay while the member leads.
 	leaderStallDelay time.Duration
+	idleShare        float64
 	// isQuarantined makes the links to this member unhealthy, although they carry its frames.
 	isQuarantined bool
 	advanceErr    error
@@ -248,6 +249,7 @@ func (m *testMember) buildView() *topology.View {
 func (m *testMember) buildEnvironment() node.Environment {
 	return node.Environment{
 		Network: m, Random: m.group.random, Metrics: metrics.NewSet(), Logger: slog.New(slog.NewTextHandler(&m.log, nil)),
+		GetIdleShare:  func() float64 { return m.idleShare },
 		ReadWallClock: func() time.Time { return time.Unix(1_800_000_000, 0).Add(m.group.now + m.wallClockOffset) },
 	}
 }

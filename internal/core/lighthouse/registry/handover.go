@@ -48,7 +48,7 @@ func (h *handover) compareSpineGroups(now clock.Time, follower *peer, groupCount
 
 // compareDelay must follow each update of follower.status.
 func (h *handover) compareDelay(now clock.Time, follower *peer) {
-	h.delayComparisons[follower.memberIndex].update(now, h.group.environment.Network.GetStallDelay(), follower.status.ExpectedDelay.getDuration())
+	h.delayComparisons[follower.memberIndex].update(now, h.group, follower.status)
 }
 
 // isFaster reports whether follower would serve the same spine groups with a much lower delay.
@@ -70,7 +70,7 @@ func (h *handover) advance(now, yieldTime clock.Time) (isHandingOver bool) {
 	}
 	if successor := h.findSuccessor(now, yieldTime); successor != nil && now >= h.deadline {
 		h.group.environment.Logger.Info("handing over leadership", logging.KeyNeighbor, successor.router.Name, "spine_groups", int(h.group.spineLinks.groupCount),
-			"delay", h.group.environment.Network.GetStallDelay())
+			"delay", h.group.expectedDelay.getDuration())
 		h.startTransfer(now, successor)
 		isHandingOver, h.deadline, h.isExtended = true, now.Add(timing.MinElectionTimeout), false
 	}

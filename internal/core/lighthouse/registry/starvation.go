@@ -8,8 +8,8 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-// A leader that stalls or lacks CPU time hands over to a member that expects a much lower delay. No local measurement tells stolen
-// time from the leader's own work, nor whether an idle follower has the same CPU quota, so each member gets one trial. A member that
+// A leader that stalls or lacks CPU time hands over to a member that expects a much lower delay. No local measurement shows
+// whether an idle follower could carry the load, or has the same CPU quota, so each member gets one trial. A member that
 // has been slow as the leader keeps advertising that delay, which prevents a cycle if the load makes every leader slow.
 
 // delayMilliseconds is the encoding of a mean wait of input.
@@ -31,32 +31,53 @@ func isMuchSlower(delay, otherDelay time.Duration) bool {
 	return delay > 2*otherDelay+timing.LeaderStallTolerance
 }
 
+// idlePercent is the idle share of the CPUs that a member may use. Stolen time and other processes both reduce it.
+type idlePercent uint8
+
+// isMuchMore requires more than the leader's own work can explain on a host with several CPUs.
+func (p idlePercent) isMuchMore(other idlePercent) bool { return int(p) > int(other)*3/2+10 }
+
+func (g *group) readIdlePercent() idlePercent {
+	if g.environment.GetIdleShare == nil {
+		return 0
+	}
+	return idlePercent(100 * g.environment.GetIdleShare())
+}
+
 // delayForecast estimates the delay that this member would have as the leader.
 type delayForecast struct {
-	// termDelay is the stall delay at the end of this member's latest term, until expiry.
+	// termDelay is the highest recent delay of this member as the leader, until expiry.
 	termDelay time.Duration
 	expiry    clock.Time
-	// slowLeaderTime is the latest time at which the group had no leader that was much faster than termDelay suggests.
+	// slowLeaderTime is the latest time at which the group had no leader with a delay far below termDelay.
 	slowLeaderTime clock.Time
 }
 
 // update returns the value of memberStatus.ExpectedDelay.
 func (f *delayForecast) update(now clock.Time, election *election) delayMilliseconds {
-	stallDelay := election.group.environment.Network.GetStallDelay()
+	if now >= f.expiry || now.Sub(f.slowLeaderTime) >= timing.FastLeaderProofTime {
+		*f = delayForecast{}
+	}
+	network := election.group.environment.Network
+	delay, leaderDelay := max(network.GetStallDelay(), network.GetQueueDelay()), unfitDelay.getDuration()
 	switch leader := election.leader; {
 	case election.isLeader():
-		*f = delayForecast{stallDelay, now.Add(timing.SlowTermMemory), now}
-		return encodeDelay(stallDelay)
-	case now >= f.expiry || now.Sub(f.slowLeaderTime) >= timing.FastLeaderProofTime:
-		*f = delayForecast{}
-	case leader == nil || leader.status == nil || !isMuchSlower(f.termDelay, leader.status.ExpectedDelay.getDuration()):
+		leaderDelay, f.termDelay, f.expiry = delay, max(f.termDelay, delay), now.Add(timing.SlowTermMemory)
+	case leader != nil && leader.status != nil:
+		leaderDelay = leader.status.ExpectedDelay.getDuration()
+	}
+	if !isMuchSlower(f.termDelay, leaderDelay) {
 		f.slowLeaderTime = now
 	}
+	switch {
+	case election.isLeader():
+		return encodeDelay(delay)
 	// A successor syncs twice before timing.MinElectionTimeout cancels the handover: for the last entry, and for its vote.
-	if !election.canLead(now) || 2*election.store.syncLatency > timing.MinElectionTimeout {
+	case !election.canLead(now) || 2*election.store.syncLatency > timing.MinElectionTimeout:
 		return unfitDelay
+	default:
+		return encodeDelay(max(delay, slowTermFactor*f.termDelay))
 	}
-	return encodeDelay(max(stallDelay, slowTermFactor*f.termDelay))
 }
 
 // delayComparison is a leader's comparison of its own delay with that of one follower.
@@ -68,9 +89,15 @@ type delayComparison struct {
 }
 
 // update must be called at each frame of the follower.
-func (c *delayComparison) update(now clock.Time, leaderDelay, followerDelay time.Duration) {
+func (c *delayComparison) update(now clock.Time, group *group, follower *memberStatus) {
+	network := group.environment.Network
+	delay := network.GetStallDelay()
+	// Stalls of a few milliseconds show only as a queue, and so does a load that would overwhelm the follower too.
+	if follower.IdlePercent.isMuchMore(group.readIdlePercent()) {
+		delay = max(delay, network.GetQueueDelay())
+	}
 	c.startTime = min(c.startTime, now)
-	if !isMuchSlower(leaderDelay, followerDelay) {
+	if !isMuchSlower(delay, follower.ExpectedDelay.getDuration()) {
 		c.startTime = clock.Never
 	}
 	c.isConfirmed = c.startTime != clock.Never && now.Sub(c.startTime) >= timing.LeaderStallConfirmationTime

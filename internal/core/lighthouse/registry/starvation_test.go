@@ -37,10 +37,80 @@ func TestStarvedLeaderHandsOverAtTheDesignLoad(t *testing.T) {
 	require.True(t, first.IsLeader() || second.IsLeader(), "the starved leader keeps its role")
 }
 
+// The idle shares are those of virtual machines with 60% and 5% of stolen time.
+func TestLeaderWithShortStallsHandsOverToTheHostWithIdleCPUs(t *testing.T) {
+	g, leader, starved, idle := startRegisteredGroup(t)
+	leader.queueDelay, leader.idleShare, starved.idleShare, idle.idleShare = starvedDelay, 0.1, 0.1, 0.6
+	g.runRegistrations(2*timing.LeaderStallConfirmationTime, 10*time.Millisecond)
+	require.True(t, idle.IsLeader())
+}
+
+// On hosts with one CPU, each leader has the least idle time. Its queue is gone before it loses the role.
+func TestLoadThatFillsEveryLeadersCPUGivesEachMemberOneTrial(t *testing.T) {
+	g, leader, _, _ := startRegisteredGroup(t)
+	term := leader.election.term
+	for end := g.now + time.Minute; g.now < end; g.runRegistrations(time.Millisecond, time.Millisecond) {
+		for _, m := range g.members {
+			m.queueDelay, m.idleShare = 0, 0.7
+			if m.IsLeader() {
+				m.queueDelay, m.idleShare = starvedDelay, 0
+			}
+		}
+	}
+	require.Equal(t, term+memberCount-1, leader.election.term)
+}
+
+// pauseAtHandover stops leader in the step in which it starts a handover, with an entry that no follower has acknowledged.
+func (g *testGroup) pauseAtHandover(leader *testMember) {
+	g.delay, leader.stallDelay = 50*time.Millisecond, starvedDelay
+	for number := 2; leader.IsLeader(); number++ {
+		leader.submit(g.buildRequest(number, 0, 1))
+		g.run(5 * time.Millisecond)
+	}
+	leader.isPaused = true
+}
+
+func TestHandoverNeedsNoFurtherStepOfTheLeader(t *testing.T) {
+	g, leader, first, second := startRegisteredGroup(t)
+	g.pauseAtHandover(leader)
+	// The order to campaign and the vote take three delays.
+	require.Less(t, g.waitUntil(func() bool { return first.election.isLeader() || second.election.isLeader() }), 4*g.delay)
+}
+
+func TestStallDoesNotCancelAHandoverThatNeedsTheLeadersVote(t *testing.T) {
+	g, leader, successor, lost := startRegisteredGroup(t)
+	lost.crash()
+	term := leader.election.term
+	g.pauseAtHandover(leader)
+	leader.leadership.registrar.enqueue(new(g.buildRequest(1000, 0, 1)))
+	g.run(timing.MinElectionTimeout + 20*time.Millisecond)
+	leader.isPaused = false
+	leader.advance() // The timer precedes the input.
+	leader.resume()
+	g.waitUntil(successor.IsLeader)
+	require.Equal(t, term+1, successor.election.term)
+}
+
+func TestLeaderServesThroughTheStallsOfItsOnlyFollower(t *testing.T) {
+	g, leader, follower, lost := startRegisteredGroup(t)
+	lost.crash()
+	follower.stallDelay, follower.isPaused = starvedDelay, true
+	leader.submit(g.buildRequest(2, 0, 1))
+	g.run(2 * timing.LinkSuspectTimeout)
+	require.True(t, leader.IsLeader())
+	require.LessOrEqual(t, g.waitUntil(func() bool { return !leader.IsLeader() }), timing.ReadLease)
+}
+
 func TestLeaderStaysIfNoSuccessorWouldBeFaster(t *testing.T) {
 	for name, applyFault := range map[string]func(g *testGroup, leader, first, second *testMember){
 		"all members are starved": func(_ *testGroup, leader, first, second *testMember) {
 			leader.stallDelay, first.stallDelay, second.stallDelay = starvedDelay, starvedDelay/2, starvedDelay/2
+		},
+		"the load causes a queue on equal hosts": func(_ *testGroup, leader, first, second *testMember) {
+			leader.queueDelay, leader.idleShare, first.idleShare, second.idleShare = 5*starvedDelay, 0.7, 0.95, 0.95
+		},
+		"all hosts lose most of their time": func(_ *testGroup, leader, first, second *testMember) {
+			leader.queueDelay, leader.idleShare, first.idleShare, second.idleShare = 5*starvedDelay, 0.1, 0.1, 0.2
 		},
 		"the delay is tolerable": func(_ *testGroup, leader, _, _ *testMember) { leader.stallDelay = timing.LeaderStallTolerance },
 		"the followers report a common stall late": func(g *testGroup, leader, first, second *testMember) {

@@ -17,6 +17,7 @@ type memberStatus struct {
 	IsReceiverSpare bool
 	// ExpectedDelay is the mean wait of the sender's input if it leads. See starvation.go.
 	ExpectedDelay delayMilliseconds
+	IdlePercent   idlePercent
 }
 
 func (g *group) buildStatus() memberStatus {
@@ -30,6 +31,7 @@ func (g *group) buildStatus() memberStatus {
 		IsForced:            g.store.state.IsForced,
 		IsClockContradicted: g.isClockContradicted(),
 		ExpectedDelay:       g.expectedDelay,
+		IdlePercent:         g.readIdlePercent(),
 	}
 }
 
