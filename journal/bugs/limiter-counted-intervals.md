@@ -8,4 +8,4 @@
 - **Fix.** Both use the elapsed time. A gap between requests counts only for as long as the next request has waited, so sparse requests prove nothing.
   A delay above 1 s may stand for 300 ms. The first estimate is at least the rate that was carried before the delay rose, because a stall leaves the recent rate near zero.
 - **Cost.** Two stalls of 500 ms with no recovery between them now count as an overload.
-- **Tests.** `TestStarvedRouterDetectsAnOverloadInTime`, `TestLossOfCapacityDelaysNoAdmittedCallBeyondTheTarget`.
+- **Tests.** `TestStarvedRouterDetectsAnOverloadInTime`, `TestLossOfCapacityDelaysNoAdmittedCallBeyondTheTarget`, `TestStallDoesNotLowerTheFirstEstimate`.

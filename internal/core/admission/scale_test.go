@@ -50,3 +50,14 @@ func TestAdmittedCallsPassWhileABacklogLeavesNoRoomForNewOnes(t *testing.T) {
 	require.Equal(t, offeredCount, admittedCount)
 	require.Less(t, s.delay, timing.AdmissionTolerance)
 }
+
+func TestStallDoesNotLowerTheFirstEstimate(t *testing.T) {
+	const stall = 1500 * time.Millisecond
+	s, invites := newServer(), &flow{priority: wire.PriorityNewCall, rate: capacity / 2}
+	s.run(10*time.Second, invites)
+	for s.now = s.now.Add(stall); !s.limiter.IsLimiting(); s.now = s.now.Add(10 * time.Millisecond) {
+		s.limiter.Admit(s.now, stall, invite)
+	}
+	s.run(2*time.Second, invites)
+	require.Greater(t, invites.getAdmittedShare(), 0.8)
+}

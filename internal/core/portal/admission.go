@@ -82,10 +82,10 @@ func (p *Portal) getPathDelay(now clock.Time) time.Duration {
 	return p.Network.GetQueueDelay() + p.relayGate.GetDelay() + p.spineDelay.Get(now)
 }
 
-// isRetransmissionFutile reports whether frame is a speculative retransmission of admitted work whose original probably still waits
-// in a queue. No limiter refuses such work, and each copy would lengthen that queue.
+// isRetransmissionFutile reports whether frame is a speculative retransmission of an admitted registration whose original probably still
+// waits in a queue. No limiter refuses such work, and each copy would lengthen that queue. A frame of wire.ClassInvite may be a CANCEL, which has few copies.
 func (p *Portal) isRetransmissionFutile(now clock.Time, frame *access.Request) bool {
-	return frame.Flags.IsSpeculative() && frame.Class != wire.ClassInCall && frame.Priority == wire.PriorityAdmittedCall &&
+	return frame.Flags.IsSpeculative() && frame.Class == wire.ClassRegister && frame.Priority == wire.PriorityAdmittedCall &&
 		p.relayGate.IsLimiting() && p.getPathDelay(now) > timing.AdmissionTarget
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-func TestOverloadDropsOnlySpeculativeRetransmissionsOfAdmittedRequests(t *testing.T) {
+func TestOverloadDropsOnlySpeculativeRetransmissionsOfAdmittedRegistrations(t *testing.T) {
 	f := newFixture(t)
 	phone := f.attach()
 	isForwarded := func(class wire.Class, flags wire.Flags) bool {
@@ -29,7 +29,7 @@ func TestOverloadDropsOnlySpeculativeRetransmissionsOfAdmittedRequests(t *testin
 		f.admit(f.now, phoneEndpoint, admission.Request{Priority: wire.PriorityNewCall, Cost: 1}, 0)
 	}
 	require.False(t, isForwarded(wire.ClassRegister, wire.SpeculativeFlags))
-	require.False(t, isForwarded(wire.ClassInvite, wire.SpeculativeFlags))
+	require.True(t, isForwarded(wire.ClassInvite, wire.SpeculativeFlags), "it may be a CANCEL")
 	require.True(t, isForwarded(wire.ClassRegister, wire.FlagRetransmission))
 	require.True(t, isForwarded(wire.ClassInCall, wire.SpeculativeFlags))
 
