@@ -193,7 +193,7 @@ func (c *Checker) checkRingAfterReport(ring *history.Event, reportTime time.Dura
 }
 
 // listAttempts returns the attempts of which one has the record of due. It is empty if the history lacks the start of any, or
-// if all began after the request of the push. That push then had another cause, such as the query of a silent peer.
+// if none can have reached the callee's home by the request of the push. That push then had another cause, such as the query of a silent peer.
 func (c *Checker) listAttempts(due *dueReport) (calls []*replay.Call) {
 	ids := []uint64{due.evidence.Call}
 	if due.evidence.Kind == history.KindPush {
@@ -206,7 +206,10 @@ func (c *Checker) listAttempts(due *dueReport) (calls []*replay.Call) {
 		}
 		calls = append(calls, call)
 	}
-	if due.evidence.Kind == history.KindPush && !slices.ContainsFunc(calls, func(call *replay.Call) bool { return c.hasStartedByRequest(&due.evidence, call) }) {
+	if due.evidence.Kind == history.KindPush && !slices.ContainsFunc(calls, func(call *replay.Call) bool {
+		requestTime := due.evidence.Time - due.evidence.Delay
+		return c.hasStartedByRequest(&due.evidence, call) && !c.state.IsCutOffFromCalleeHome(call, call.Times[replay.Start]-2*c.maxSkew, requestTime+2*c.maxSkew)
+	}) {
 		return nil
 	}
 	return calls

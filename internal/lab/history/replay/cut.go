@@ -50,6 +50,21 @@ func (s *State) CrossesBorder(call *Call, region history.Region, endTime time.Du
 	return slices.Contains(points, region) && slices.ContainsFunc(points, func(point history.Region) bool { return point != region })
 }
 
+// IsCutOffFromCalleeHome reports whether one cut has separated the caller of call, or the caller's home, from the callee's home for all
+// of the time from startTime to endTime.
+func (s *State) IsCutOffFromCalleeHome(call *Call, startTime, endTime time.Duration) bool {
+	hasTraveled := slices.ContainsFunc(s.travels[call.Phones[history.Caller].Identity], func(moved travel) bool {
+		return startTime <= moved.time && moved.time <= endTime
+	})
+	return slices.ContainsFunc(s.Cuts, func(cut Cut) bool {
+		isSeparated := func(point history.Region) bool {
+			return (point == cut.Region) != (call.Homes[history.Callee] == cut.Region)
+		}
+		return cut.StartTime < startTime && endTime < cut.EndTime &&
+			(isSeparated(call.Homes[history.Caller]) || !hasTraveled && isSeparated(call.Regions[history.Caller]))
+	})
+}
+
 // IsRegionalCall reports whether both parties of an attempt have one regional home and are in its region.
 func IsRegionalCall(regions, homes [2]history.Region) bool {
 	return homes[history.Caller] != 0 && homes[history.Caller] == homes[history.Callee] && regions == homes
