@@ -20,6 +20,9 @@ import (
 // or lost packet does not hide the region.
 const portalsPerRound = 2
 
+// maxPendingReplyCount holds the replies of one round.
+const maxPendingReplyCount = 256
+
 // WebSocketProbeRoundTrips counts TCP, TLS, the upgrade and the probe itself.
 const WebSocketProbeRoundTrips = 4
 
@@ -96,10 +99,14 @@ type Query struct {
 type search struct {
 	sockets *Sockets
 	query   Query
-	// found receives the route of the first reply.
-	found      chan Reply
+	// found receives the routes of the replies, in the order of their arrival.
+	found chan Reply
+	// refusals has each Route over which a portal has answered that its region is cut off.
+	refusals   sync.Map
 	hasRefusal atomic.Bool
-	goroutines sync.WaitGroup
+	// followsIsolation is set if the previous search has ended with ErrIsolated.
+	followsIsolation bool
+	goroutines       sync.WaitGroup
 }
 
 // FindRoute probes portals and returns the route of the first reply, which is the one with the shortest
@@ -113,8 +120,11 @@ func (s *Sockets) FindRoute(ctx context.Context, query Query) (route Reply, err 
 		timeout = timing.SlowSearchTimeout + getProxyAllowance()
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, ErrNoReply)
-	search := &search{sockets: s, query: query, found: make(chan Reply, 1)}
+	search := &search{sockets: s, query: query, found: make(chan Reply, maxPendingReplyCount), followsIsolation: s.isIsolated.Load()}
 	defer func() {
+		if !errors.Is(err, context.Canceled) {
+			s.isIsolated.Store(errors.Is(err, ErrIsolated))
+		}
 		for _, region := range query.Regions {
 			if route.Route != (Route{Region: region.ID, Kind: WebSocket}) {
 				s.closeProbeWebSockets(&region)
@@ -143,7 +153,7 @@ func (s *Sockets) FindRoute(ctx context.Context, query Query) (route Reply, err 
 	}
 	select {
 	case route = <-search.found:
-		return route, nil
+		return search.awaitRepairedRegion(ctx, route), nil
 	case <-ctx.Done():
 		err = context.Cause(ctx)
 		if errors.Is(err, ErrNoReply) {
@@ -160,6 +170,35 @@ func (s *Sockets) FindRoute(ctx context.Context, query Query) (route Reply, err 
 		}
 		return Reply{}, err
 	}
+}
+
+// awaitRepairedRegion returns first, unless a region that has refused the phone serves it soon after. At the repair of a border, the
+// other regions answer seconds before that region's links have returned, and its phones would all move to them.
+func (s *search) awaitRepairedRegion(ctx context.Context, first Reply) Reply {
+	if !s.followsIsolation || !s.hasRefusal.Load() {
+		return first
+	}
+	timeout := time.After(timing.RepairDetectionTime + timing.MaxUDPProbeInterval)
+	for reply := first; ; {
+		if s.hasRefused(reply.Route, UDP4, UDP6, WebSocket) {
+			return reply
+		}
+		select {
+		case reply = <-s.found:
+		case <-timeout:
+			return first
+		case <-ctx.Done():
+			return first
+		}
+	}
+}
+
+// hasRefused reports whether a portal of the region and set of route has sent a refusal by one of kinds.
+func (s *search) hasRefused(route Route, kinds ...Kind) bool {
+	return slices.ContainsFunc(kinds, func(kind Kind) bool {
+		_, isFound := s.refusals.Load(Route{route.Region, kind, route.Set})
+		return isFound
+	})
 }
 
 // probeFunc probes portal, and reports a reply that arrives before ctx ends. It supplies the Kind of route.
@@ -195,6 +234,9 @@ func (s *search) runRounds(ctx context.Context, route Route, region *topology.Re
 	order := drawProbeOrder(region, s.query.PreferredPortals)
 	for round, next := 0, 0; sleep(ctx, wait); round++ {
 		wait = min(interval<<round, maxInterval)
+		if s.hasRefused(route, WebSocket) {
+			next = max(next-portalsPerRound, 0) // Each further portal would cost the region a TLS handshake.
+		}
 		for range min(portalsPerRound, len(order)) {
 			portal := &region.Portals[order[next%len(order)]]
 			next++
@@ -229,6 +271,7 @@ func (s *search) handleReply(route Reply, reply *access.Packet) {
 	if reply.IsOfferTo(s.query.Home, route.Region) {
 		s.reportRoute(route)
 	} else {
+		s.refusals.Store(route.Route, true)
 		s.hasRefusal.Store(true)
 	}
 }
@@ -261,7 +304,8 @@ func (s *search) probeUDP(ctx context.Context, route Route, portal *topology.Por
 }
 
 func (s *search) probeWebSocket(ctx context.Context, route Route, portal *topology.PortalEntry) {
-	if portal.WebSocketURL == "" {
+	// A region that refuses over UDP would give the same answer after a TLS handshake.
+	if portal.WebSocketURL == "" || len(portal.Addresses) > 0 && s.hasRefused(route, UDP4, UDP6) {
 		return
 	}
 	route.Kind = WebSocket

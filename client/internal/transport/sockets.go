@@ -58,6 +58,8 @@ type Sockets struct {
 	udpError error
 	// datagramCount counts the datagrams passed to Config.HandlePacket, apart from replies to probes.
 	datagramCount atomic.Uint64
+	// isIsolated is set if the latest search that was not cancelled has ended with ErrIsolated.
+	isIsolated atomic.Bool
 	// mappingSocket is nil until the first SendMappingProbe.
 	mappingSocket net.PacketConn
 	// checkSourceAddresses, if set, returns false once the system has a new source address.

@@ -26,3 +26,20 @@ const (
 	// MaxHomeSearchInterval ends the doubling of that interval. Each search probes every region, and fails for a member that is really abroad.
 	MaxHomeSearchInterval = 10 * time.Minute
 )
+
+// The repair of a cut.
+const (
+	// CutRetryInterval, ± 25%, separates the transmissions of a message that a cut stops. The portals announce the repair, so they
+	// matter only if those notices are lost.
+	CutRetryInterval = 30 * time.Second
+	// RepairSpread bounds the random delay of such a message after that notice. With NoticePeriod, it leaves a hang-up a third of its minute for retransmissions.
+	RepairSpread = 30 * time.Second
+	// RepairDetectionTime covers the time from the repair of a region's border until its portals reach a spine.
+	RepairDetectionTime = LinkConnectTimeout + 3*HealthInterval
+	// RepairPacingInterval is the period at which a relay adjusts the rate of the waiting logins. It covers a round trip across an uplink.
+	RepairPacingInterval = 250 * time.Millisecond
+	// RepairQueueTarget is the uplink's queue above which that rate falls. Calls are refused only above UplinkAdmissionTarget.
+	RepairQueueTarget = UplinkAdmissionTarget / 2
+	// RepairPacingHold is the least time for which a relay paces after a repair. Every waiting phone has then sent its request.
+	RepairPacingHold = NoticePeriod + RepairSpread
+)
