@@ -90,7 +90,7 @@ type attachment struct {
 	// it is the last heartbeat of advanceWatch.
 	sendTime clock.Time
 	// receiveTime is the arrival of the latest authentic packet, and isolationTime that of the first
-	// one in the current run with access.PortalStatus.Isolated.
+	// one in the current run with access.PortalStatus.Isolated. The repair of a cut sets that of both attachments.
 	receiveTime, isolationTime clock.Time
 	// echo and lastEcho are those of the first and the latest keepalive of the exchange.
 	echo, lastEcho uint32

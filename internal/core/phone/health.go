@@ -35,6 +35,7 @@ func (v *portalConnections) applyPortalStatus(now clock.Time, index int, portalS
 	a.isPortalStalling = portalStatus.Stalling
 	// A region that is cut off serves only the members of its own home. The others look for another.
 	portalStatus.Isolated = portalStatus.Isolated || portalStatus.UnreachableHomes.Contains(topology.GlobalHome) && !v.isAtHome()
+	wasInCutRegion, wasAwaitingRepair := v.isInCutRegion(), v.isAwaitingRepair()
 	v.applyUnreachableHomes(now, portalStatus.UnreachableHomes)
 	v.pollHome(now)
 	v.applyGroupOutage(now, a, portalStatus.GroupOutage)
@@ -44,13 +45,21 @@ func (v *portalConnections) applyPortalStatus(now clock.Time, index int, portalS
 	if portalStatus.Isolated && !a.isIsolated {
 		a.isolationTime = now
 	}
-	if group := g.binding.spineGroup; !portalStatus.Isolated && (a.isIsolated || v.unreachableSpines.Contains(group) && !portalStatus.UnreachableSpines.Contains(group)) {
-		v.phone.calls.expediteTransmissions(now)
-	}
-	if r := g.request; a.isIsolated && !portalStatus.Isolated && r != nil && g.isRoaming() && !r.isRefused && !r.isPaused {
-		r.timer = min(r.timer, now) // The phone misses calls for the rest of its backoff.
-	}
+	wasIsolated, group := a.isIsolated, g.binding.spineGroup
 	a.isIsolated = portalStatus.Isolated
+	switch other := &v.attachments[1-index]; {
+	case a.isIsolated:
+	case wasAwaitingRepair || wasInCutRegion && !v.isInCutRegion():
+		// The repair reaches the portals one by one, so the other one gets the time to recover.
+		a.isolationTime, other.isolationTime = now, now
+		v.phone.resumeAfterRepair(now, wasAwaitingRepair)
+	case wasIsolated && !other.isIsolated && other.isolationTime == a.isolationTime: // The other portal has told of the same repair.
+	case wasIsolated || v.unreachableSpines.Contains(group) && !portalStatus.UnreachableSpines.Contains(group):
+		v.phone.calls.expediteTransmissions(now)
+		if r := g.request; wasIsolated && r != nil && g.isRoaming() && !r.isRefused && !r.isPaused {
+			r.timer = min(r.timer, now) // The phone misses calls for the rest of its backoff.
+		}
+	}
 	v.startOutage(now)
 	switch confirmationTime := a.isolationTime.Add(timing.IsolationTimeout); {
 	case !a.isIsolated:

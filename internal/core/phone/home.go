@@ -102,17 +102,20 @@ func (p *Phone) IsHomeReachable(home topology.Home) bool {
 // IsCutOffFrom reports whether the portals have told that a cut separates the phone from the members of home.
 func (p *Phone) IsCutOffFrom(home topology.Home) bool { return p.visit.isCutOffFrom(home) }
 
-// applyUnreachableHomes adopts that part of a portal's status.
+// applyUnreachableHomes adopts that part of a portal's status. resumeAfterRepair handles the end of the region's own cut.
 func (v *portalConnections) applyUnreachableHomes(now clock.Time, homes topology.HomeSet) {
 	previous := v.unreachableHomes
 	if previous != nil && *previous == homes || previous == nil && homes == (topology.HomeSet{}) {
 		return
 	}
 	own := v.phone.GetHome()
-	hadOwnHome, hadCore := !v.isCutOffFrom(own), !v.isCutOffFrom(topology.GlobalHome)
+	hadOwnHome, hadCore, wasInCutRegion := !v.isCutOffFrom(own), !v.isCutOffFrom(topology.GlobalHome), v.isInCutRegion()
 	v.unreachableHomes = nil
 	if homes != (topology.HomeSet{}) {
 		v.unreachableHomes = new(homes)
+	}
+	if wasInCutRegion && !v.isInCutRegion() {
+		return
 	}
 	if !hadOwnHome && !v.isCutOffFrom(own) || !hadCore && !v.isCutOffFrom(topology.GlobalHome) {
 		v.phone.calls.expediteTransmissions(now)

@@ -11,6 +11,9 @@ import (
 // A phone whose portals answer but reach no spine keeps them until a probe has found a portal that does. Its search then needs no
 // handshake, and its binding works as soon as the region is repaired. See journal/call-admission.md.
 
+// quickProbeCount probes ask the phone's own region and the others twice each.
+const quickProbeCount = 4
+
 // portalSearch is the part of an outage that looks for such a portal.
 type portalSearch struct {
 	// timer sends the next probe, or moves to foundRegion unless that is zero. It is zero before the search.
@@ -80,5 +83,10 @@ func (v *portalConnections) handleSearchResult(now clock.Time, region topology.G
 	v.outage.search.foundRegion, v.outage.search.timer = region, now.Add(v.estimate.getRepairTimeout())
 	for index := range v.attachments {
 		v.probeAttachment(now, index)
+	}
+	if v.outage.search.probeCount > quickProbeCount {
+		// Earlier probes have failed, so this one may have crossed a repaired border before the region's links have returned.
+		v.expediteKeepalives(now.Add(timing.RepairDetectionTime))
+		v.outage.search.timer = v.outage.search.timer.Add(timing.RepairDetectionTime)
 	}
 }

@@ -68,6 +68,8 @@ type outbox struct {
 
 func (e *outgoingEnd) isTransmitting() bool { return e.roundDeadline != 0 }
 
+func (e *outgoingEnd) isShortRound() bool { return !e.isFirstRound || e.isAddressedByIdentity }
+
 // mayBeHangup includes a restored entry that is no CANCEL, whose kind is unknown.
 func (e *outgoingEnd) mayBeHangup() bool {
 	return e.kind == recordHangup || e.kind == 0 && !signaling.IsCancelBody(e.body)
@@ -132,8 +134,8 @@ func (p *Phone) advanceOutbox(now clock.Time) {
 		if now >= e.saveTime {
 			p.markEndAsSaved(e)
 		}
-		isShortRound := !e.isFirstRound || e.isAddressedByIdentity
-		isRoundOver := e.isTransmitting() && (now >= e.getDeadline() || now >= e.timer && (isShortRound && e.transmissionCount >= maxShortRoundCount || p.isEndStalled(now, e)))
+		isLastTransmission := e.isShortRound() && (e.transmissionCount >= maxShortRoundCount || e.transmissionCount > 0 && p.isEndStoppedByCut(e))
+		isRoundOver := e.isTransmitting() && (now >= e.getDeadline() || now >= e.timer && (isLastTransmission || p.isEndStalled(now, e)))
 		switch {
 		case now >= e.expiryTime:
 			p.outbox.remove(e)
@@ -233,6 +235,9 @@ func (p *Phone) transmitEnd(now clock.Time, e *outgoingEnd) {
 	}
 	e.isFirstUnacknowledged = e.isFirstRound && e.kind == recordHangup
 	via := p.visit.startTransmission(now, &e.retransmitter, usable, timing.InCallSchedule)
+	if p.isEndStoppedByCut(e) && !e.isShortRound() && e.transmissionCount > 1 {
+		p.visit.backOffForCut(now, &e.retransmitter)
+	}
 	// A first transmission usually draws the peer's confirmation, which saves the commit of an end record.
 	if !e.isFirstRound || p.visit.estimate.getPathTimeout() >= timing.ClosingPeriod {
 		via.flags |= wire.FlagRetransmission

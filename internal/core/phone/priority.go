@@ -24,7 +24,8 @@ func (v *portalConnections) getHandshakePriority() wire.Priority {
 // getRequestPriority returns the priority of the request's next transmission. The repetition of a call's request that no router
 // has refused is no new call, because its refusal would end an attempt whose first transmission is only late.
 func (g *registration) getRequestPriority() wire.Priority {
-	priority := g.getPriority(!g.phone.visit.isReachable())
+	// A phone that has abandoned its suspension still has its portals, but rings only after the commit.
+	priority := g.getPriority(!g.phone.visit.isReachable() || g.isWaking())
 	if g.request.isCommitted || g.state == StateLoggingIn && (g.login.hasReply || priority == wire.PriorityNewCall && g.login.unrefusedCount > 0) {
 		return wire.PriorityAdmittedCall
 	}
@@ -34,7 +35,7 @@ func (g *registration) getRequestPriority() wire.Priority {
 // getPriority returns the priority of the next step toward a route. lacksRoute is set if the phone has none now.
 func (g *registration) getPriority(lacksRoute bool) wire.Priority {
 	switch {
-	case g.phone.hasAdmittedCall():
+	case g.phone.hasAdmittedCall(), g.renewsTenure: // A renewal ends a call, and the phone misses all others until its commit.
 		return wire.PriorityAdmittedCall
 	case !lacksRoute || !g.expectsCalls() || g.login.isDeferred:
 		return wire.PriorityBackground

@@ -267,6 +267,9 @@ func (g *registration) startRequestTransmission(now clock.Time, usable attachmen
 	if isRoam && g.state == StateLoggingIn {
 		g.advanceWakeTimer(now)
 	}
+	if g.phone.visit.shouldBackOffForCut() {
+		g.backOffRequestForCut(now)
+	}
 	return via
 }
 

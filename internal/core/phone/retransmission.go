@@ -121,6 +121,9 @@ func (v *portalConnections) startTransmission(now clock.Time, r *retransmitter, 
 		interval *= timing.ThrottledBackoffFactor
 	}
 	r.timer = now.Add(interval)
+	if v.shouldBackOffForCut() {
+		v.backOffForCut(now, r)
+	}
 	return next
 }
 

@@ -24,11 +24,14 @@ func (p *Phone) IsShuttingDown() bool {
 // renewTenureForEnds precedes the phone's departure. A group that is down stores no end, so its member must learn of that end from
 // this phone's group, which answers wire.ReasonGone for an earlier tenure.
 func (g *registration) renewTenureForEnds(now clock.Time) {
-	p := g.phone
-	if !g.renewsTenure && p.GetState() != StateLoggingOut && p.outbox.contains(func(e *outgoingEnd) bool { return e.needsNewTenure(g.tenure) }) {
+	if !g.renewsTenure && g.phone.GetState() != StateLoggingOut && g.hasEndThatNeedsNewTenure() {
 		g.renewsTenure, g.login.takeover = true, false
 		g.restartRequest(now)
 	}
+}
+
+func (g *registration) hasEndThatNeedsNewTenure() bool {
+	return g.phone.outbox.contains(func(e *outgoingEnd) bool { return e.needsNewTenure(g.tenure) })
 }
 
 // needsNewTenure reports whether the peer may not get e, and still reaches the phone under tenure.

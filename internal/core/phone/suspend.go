@@ -66,7 +66,8 @@ func (g *registration) isReadyToSuspend() bool {
 }
 
 func (g *registration) getSuspensionTimer() clock.Time {
-	if !g.isReadyToSuspend() {
+	// A renewal of the tenure could not commit during a cut, and the phone accepts no invite until it has.
+	if !g.isReadyToSuspend() || g.phone.visit.isAwaitingRepair() && g.hasEndThatNeedsNewTenure() {
 		return clock.Never
 	}
 	// A wake claims the waiting attempts, for which the lighthouses then send no further push.

@@ -47,6 +47,9 @@ func (c *call) transmit(now clock.Time) {
 		}
 	default:
 		c.sendRequest(now, visit.startTransmission(now, &c.retransmitter, usable, timing.InCallSchedule))
+		if visit.isPeerBeyondCut(&c.peer) && c.transmissionCount > 1 {
+			visit.backOffForCut(now, &c.retransmitter)
+		}
 		if c.isPeerSilent {
 			c.timer = max(c.timer, now.Add(min(max(timing.SilentProbeInterval, c.checkInterval), c.getProbeInterval())))
 		}

@@ -47,6 +47,7 @@ func (r *Relay) reportHealth(now clock.Time) {
 			hasCore = hasCore || !group.home.IsRegional()
 		}
 	}
+	r.repairPacer.recordHealth(now, hasCore)
 	if !hasCore {
 		unreachable = health.AllGroups &^ reachable
 		if len(bestCounts) > 1 {

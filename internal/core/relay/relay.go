@@ -40,6 +40,7 @@ type Relay struct {
 	// uplinkGates refuse what the uplink cannot carry. Portals refuse for the CPUs above, except as homeDelays says.
 	uplinkGates admission.UplinkGates
 	homeDelays  homeDelays
+	repairPacer repairPacer
 	// regionBacklog is what the portals report, and is passed up. networkBacklog is what the spines report.
 	regionBacklog, networkBacklog admission.BacklogReport
 
@@ -142,6 +143,10 @@ func (r *Relay) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up) {
 		request := frameCosts.NewRequest(frame.Class, up.Priority, up.Tag, len(up.Payload))
 		if refusal, isAdmitted := r.homeDelays.admit(now, up.SpineGroup, request); !isAdmitted {
 			r.refuse(frame, up, refusal, "home_overload")
+			return
+		}
+		if refusal, isAdmitted := r.admitAfterRepair(now, up.SpineGroup, request); !isAdmitted {
+			r.refuse(frame, up, refusal, "uplink_overload")
 			return
 		}
 		request.BackgroundShare, request.Cost = loginShare, admission.UplinkCostScale*request.Cost

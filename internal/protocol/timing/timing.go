@@ -307,7 +307,7 @@ var (
 	// SilentPortalSchedule continues it for the last attachment of a binding.
 	SilentPortalSchedule = Schedule{8 * time.Second}
 	// PortalSearchSchedule separates the probes of a phone whose portals reach no spine.
-	PortalSearchSchedule = Schedule{500 * time.Millisecond, time.Second, 2 * time.Second, 4 * time.Second, 8 * time.Second, 12 * time.Second}
+	PortalSearchSchedule = Schedule{500 * time.Millisecond, time.Second, 2 * time.Second, 4 * time.Second, 8 * time.Second, 12 * time.Second, 12 * time.Second, 24 * time.Second}
 	// DownloadSchedule does not repeat: the directory download is abandoned at its end.
 	DownloadSchedule = Schedule{500 * time.Millisecond, time.Second, 2 * time.Second, 4 * time.Second}
 

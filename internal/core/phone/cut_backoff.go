@@ -1,0 +1,119 @@
+package phone
+
+import (
+	"slices"
+
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
+)
+
+// A phone repeats a message that a cut stops only every timing.CutRetryInterval. At the repair, all phones of a region have such
+// messages, and no router may refuse those of a call. Each therefore leaves after a random delay. See journal/cut-storm.md.
+
+// isInCutRegion reports whether the portals have told that the region, which has a home, reaches no other.
+func (v *portalConnections) isInCutRegion() bool {
+	return v.unreachableHomes.Contains(topology.GlobalHome)
+}
+
+// isLastinglyIsolated reports whether the portal of a serves no frame of this phone, for another reason than a restart of its relays.
+func (v *portalConnections) isLastinglyIsolated(a *attachment) bool {
+	return a.isIsolated && (v.isInCutRegion() || a.receiveTime.Sub(a.isolationTime) >= timing.IsolationTimeout)
+}
+
+// isAwaitingRepair reports whether a cut stops all frames of the phone.
+func (v *portalConnections) isAwaitingRepair() bool {
+	return v.getWorking() == 0 && (v.isLastinglyIsolated(&v.attachments[0]) || v.isLastinglyIsolated(&v.attachments[1]))
+}
+
+// shouldBackOffForCut is false during an attempt, whose transmissions must disprove a portal status that is older than the repair.
+func (v *portalConnections) shouldBackOffForCut() bool {
+	return v.isAwaitingRepair() && !v.phone.calls.hasAttempt()
+}
+
+func (t *callTable) hasAttempt() bool {
+	return slices.ContainsFunc(t.entries, func(c *call) bool { return c.state == stateInviting })
+}
+
+// isPeerBeyondCut is false for a peer without an identity, such as a withheld caller, whose home is unknown.
+func (v *portalConnections) isPeerBeyondCut(peer *Caller) bool {
+	return peer.ID != identity.ID{} && v.isInCutRegion() && v.isCutOffFrom(peer.Home)
+}
+
+func (p *Phone) isEndStoppedByCut(e *outgoingEnd) bool {
+	return !e.hasReceipt && p.visit.isPeerBeyondCut(&e.peer)
+}
+
+// backOffForCut follows a transmission of r.
+func (v *portalConnections) backOffForCut(now clock.Time, r *retransmitter) {
+	r.timer = now.Add(v.phone.host.drawInterval(timing.Schedule{timing.CutRetryInterval}, 1))
+}
+
+// backOffRequestForCut also makes a wake background work. The lighthouses push to the phone until its commit, and
+// a push or a call continues it at once, as after a refusal.
+func (g *registration) backOffRequestForCut(now clock.Time) {
+	g.phone.visit.backOffForCut(now, &g.request.retransmitter)
+	g.request.isRefused = !g.request.isCommitted
+	if g.isWaking() {
+		g.login.isForCall, g.refusalCount = false, max(g.refusalCount, maxUrgentRefusalCount)
+	}
+}
+
+// drawRepairTime returns when to repeat a message that has waited since startTime. The delay is no longer than that wait, because
+// a short cut leaves few messages.
+func (p *Phone) drawRepairTime(now, startTime clock.Time) clock.Time {
+	return now.Add(p.host.drawBetween(0, min(max(now.Sub(startTime), 0), timing.RepairSpread)))
+}
+
+// resumeAfterRepair schedules the messages of calls, and all others if the phone has been awaiting the repair.
+func (p *Phone) resumeAfterRepair(now clock.Time, wasAwaitingRepair bool) {
+	var pacer probePacer
+	for _, c := range p.calls.entries {
+		c.checkAccess(now)
+		switch {
+		case !c.isActive() || !wasAwaitingRepair && c.peer.Home == p.GetHome():
+		case c.state == stateInviting && now.Sub(c.invite.startTime) < timing.HeartbeatInterval:
+		case c.state == stateInviting || c.state == stateClaiming:
+			c.timer = min(c.timer, now)
+		case c.needsOutageProbe() || c.transmissionCount > 0:
+			c.timer = min(c.timer, p.drawRepairTime(now, c.receiveTime).Add(pacer.takeDelay(c)))
+		}
+	}
+	p.resumeEndsAfterRepair(now, wasAwaitingRepair)
+	if wasAwaitingRepair {
+		p.registration.resumeAfterRepair(now)
+	}
+}
+
+// resumeAfterRepair delays no request without which the phone misses calls. The relays pace the logins.
+func (g *registration) resumeAfterRepair(now clock.Time) {
+	p := g.phone
+	switch r := g.request; {
+	case r == nil || r.isPaused:
+	case p.calls.hasAttempt():
+		r.timer = min(r.timer, now)
+	case g.isWaking() || r.isCommitted:
+		r.timer, r.transmissionCount = p.drawRepairTime(now, r.startTime), 0
+	default:
+		r.timer, r.transmissionCount = now, 0
+	}
+	if h := g.pushState; g.state == StateSuspending && h.transmissionCount > 0 {
+		h.timer = min(h.timer, p.drawRepairTime(now, h.startTime))
+	}
+	if r := p.calls.inboxRequest; r != nil && r.transmissionCount > 0 {
+		r.timer = min(r.timer, p.drawRepairTime(now, r.startTime))
+	}
+}
+
+// resumeEndsAfterRepair starts a new round for each end that has no receipt.
+func (p *Phone) resumeEndsAfterRepair(now clock.Time, wasAwaitingRepair bool) {
+	for _, e := range p.outbox.entries {
+		isWithinHome := !wasAwaitingRepair && e.kind != 0 && e.peer.Home == p.GetHome()
+		if e.hasReceipt || isWithinHome || !e.isTransmitting() && (e.isSpeculative || p.visit.isEndCutOff(e)) {
+			continue
+		}
+		e.roundDeadline, e.isFirstRound = 0, true
+		e.restart(p.drawRepairTime(now, e.startTime))
+	}
+}
