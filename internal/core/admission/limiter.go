@@ -21,6 +21,8 @@ const (
 	// far too low. It then grows quadratically, up to maxIncreaseGain.
 	accelerationTime = 2 * time.Second
 	maxIncreaseGain  = 0.15
+	// On full CPUs, the delay must be below the target by minFullCPUHeadroom of it for that acceleration.
+	minFullCPUHeadroom = 0.75
 	// While less than minRateShare of the estimate is admitted, the delay says nothing about the estimate.
 	minRateShare = 0.1
 	// minRate, in calls per second, is one call per interval. Admitted calls and background work are never refused below it.
@@ -79,10 +81,6 @@ type settings struct {
 	target, maxStormDelay time.Duration
 	// maxJitter is the excess over target that may be noise, and so does not end the acceleration of the capacity estimate.
 	maxJitter time.Duration
-	// minHeadroom is by how much the delay must be below target for that acceleration. The increase is increaseGain times the
-	// relative headroom to the power of increaseExponent.
-	minHeadroom      time.Duration
-	increaseExponent float64
 	// minCapacity bounds the capacity estimate.
 	minCapacity float64
 	// isEager is set if the resource has no room to wait and see whether a backlog drains.
@@ -109,6 +107,15 @@ func (s *settings) getDetectionTime(delay time.Duration) time.Duration {
 	}
 }
 
+// getIncreaseFactor scales increaseGain for a delay that is below the target by headroom, a share of it. Full CPUs are near the load at which
+// retransmissions add to it, so their estimate approaches the target slowly. Elsewhere such a delay is noise, which must not slow a recovery.
+func (s *settings) getIncreaseFactor(headroom float64) float64 {
+	if s.areCPUsFull {
+		return headroom * headroom * headroom
+	}
+	return headroom
+}
+
 type decision struct {
 	tag         uint32
 	isAdmitted  bool
@@ -125,13 +132,8 @@ type interval struct {
 }
 
 // NewLimiter returns a limiter that holds the delay of CPUs at target.
-//
-// A CPU's delay stays low until it is nearly full, and retransmissions then add to its load. The estimate therefore approaches
-// the target slowly.
 func NewLimiter(target time.Duration) *Limiter {
-	return &Limiter{settings: settings{
-		target: target, maxStormDelay: timing.MaxStormDelay, minHeadroom: target * 3 / 4, minCapacity: minSharedCapacity, increaseExponent: 3,
-	}}
+	return &Limiter{settings: settings{target: target, maxStormDelay: timing.MaxStormDelay, minCapacity: minSharedCapacity}}
 }
 
 // NewLastResortLimiter returns the limiter of a router for which the portals and spines refuse first. Its own refusals waste their
@@ -145,9 +147,7 @@ func NewLastResortLimiter(target time.Duration) *Limiter {
 // newUplinkLimiter returns a limiter for the delay of an uplink. It starts early, because the buffer of a network is too short to
 // wait in. Its target does not rise for logins, because calls share their delay.
 func newUplinkLimiter() *Limiter {
-	return &Limiter{settings: settings{
-		target: timing.UplinkAdmissionTarget, maxJitter: timing.AdmissionTolerance, minCapacity: minRate, isEager: true, increaseExponent: 1,
-	}}
+	return &Limiter{settings: settings{target: timing.UplinkAdmissionTarget, maxJitter: timing.AdmissionTolerance, minCapacity: minRate, isEager: true}}
 }
 
 // SetCPUsFull makes the limiter start early while the router's CPUs have no idle time. They cannot drain a backlog, and its retransmissions would add to it.
@@ -280,10 +280,10 @@ func (l *Limiter) adjustRate(now clock.Time, nextDelay time.Duration) {
 		l.capacity = max(l.capacity*math.Pow(1-decreaseGain*min(relativeExcess, maxCapacityError), intervalCount), l.getMinCapacity())
 	case excess < 0 && l.interval.refused:
 		acceleration := l.increaseTime.Seconds() / accelerationTime.Seconds()
-		l.capacity *= 1 + intervalCount*math.Pow(min(-relativeExcess, 1), l.increaseExponent)*min(increaseGain*(1+acceleration*acceleration), maxIncreaseGain)
+		l.capacity *= 1 + intervalCount*l.getIncreaseFactor(min(-relativeExcess, 1))*min(increaseGain*(1+acceleration*acceleration), maxIncreaseGain)
 	}
 	switch {
-	case excess <= -l.minHeadroom:
+	case excess <= 0 && (!l.areCPUsFull || -relativeExcess >= minFullCPUHeadroom):
 		l.increaseTime = min(l.increaseTime+step, 3*accelerationTime)
 	case excess > l.maxJitter:
 		l.increaseTime = 0

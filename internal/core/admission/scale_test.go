@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -60,4 +61,14 @@ func TestStallDoesNotLowerTheFirstEstimate(t *testing.T) {
 	}
 	s.run(2*time.Second, invites)
 	require.Greater(t, invites.getAdmittedShare(), 0.8)
+}
+
+// A host with CPU steal has such a delay at any load.
+func TestNoiseBelowTheTargetDoesNotSlowARecovery(t *testing.T) {
+	load, random := &steadyLoad{limiter: NewLimiter(timing.AdmissionTarget)}, rand.New(rand.NewPCG(1, 2))
+	drawDelay := func() time.Duration { return time.Duration(random.Int64N(int64(timing.AdmissionTarget))) }
+	load.countRefusals(10*time.Second, 60, drawDelay)
+	require.Greater(t, load.countRefusals(20*time.Second, 60, func() time.Duration { return 150 * time.Millisecond }), 800)
+	load.countRefusals(10*time.Second, 60, drawDelay)
+	require.Zero(t, load.countRefusals(10*time.Second, 60, drawDelay))
 }
