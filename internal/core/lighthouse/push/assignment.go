@@ -38,10 +38,10 @@ type assignment struct {
 
 func (a *assignment) setState(state assignmentState) {
 	if a.state == stateUnread {
-		a.gateway.unreadCount--
+		a.gateway.window.unreadCount--
 	}
 	if a.state = state; state == stateUnread {
-		a.gateway.unreadCount++
+		a.gateway.window.unreadCount++
 	}
 }
 
@@ -54,9 +54,12 @@ func (a *assignment) getPollTime(now clock.Time, interval time.Duration) clock.T
 }
 
 // recordReply reports whether reply is from the gateway that has the request.
-func (a *assignment) recordReply(reply *protocol.Reply) bool {
+func (a *assignment) recordReply(now clock.Time, reply *protocol.Reply) bool {
 	if a.state != stateUnread && a.state != stateRead || a.gateway.index != reply.GatewayIndex {
 		return false
+	}
+	if a.state == stateUnread {
+		a.gateway.window.countRead(now)
 	}
 	if reply.Status == protocol.StatusFailed {
 		a.setState(stateFailed)
@@ -79,7 +82,7 @@ func (g *Gateways) updateAssignment(now clock.Time, a *assignment, readRate floa
 		case a.state == stateUnread && now < a.deadline, a.state == stateRead && a.gateway.isUp(now):
 			return true
 		case a.state == stateUnread:
-			a.gateway.raiseQueueDelay(now.Sub(a.startTime))
+			a.gateway.raiseQueueDelay(now, now.Sub(a.startTime))
 		}
 	}
 	var failed *gatewayState

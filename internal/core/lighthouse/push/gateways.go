@@ -50,6 +50,7 @@ func (g *Gateways) isListed(gateway *gatewayState) bool {
 // probeGateways probes those that are down or slow, because they get no requests. It reports whether any gateway is up.
 func (g *Gateways) probeGateways(now clock.Time) (isAnyUp bool) {
 	for _, gateway := range g.states {
+		gateway.decayQueueDelay(now)
 		isUp := gateway.isUp(now)
 		if (!isUp || gateway.queueDelay > negligibleQueueDelay) && now >= gateway.probeTime {
 			gateway.probeTime = now.Add(timing.PushPollInterval)

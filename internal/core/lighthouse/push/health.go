@@ -12,7 +12,9 @@ import (
 const (
 	// negligibleQueueDelay covers the jitter of a path and the scheduling of a host.
 	negligibleQueueDelay = 50 * time.Millisecond
-	// slownessExponent makes twice the tolerated delay cost as much as a queue of 256 windows.
+	// minGatewayWindowSize lets a gateway that has read nothing lately show its rate.
+	minGatewayWindowSize = 2
+	// slownessExponent makes twice the tolerated delay or queue cost 256 times as much.
 	slownessExponent = 8
 	// maxQueueDelay bounds the estimate, and so the timeout of a request.
 	maxQueueDelay = timing.PushServiceTimeout
@@ -26,13 +28,13 @@ type gatewayState struct {
 	// silenceStart is the first request since the gateway's latest reply, or zero.
 	silenceStart clock.Time
 	probeTime    clock.Time
-	// unreadCount is the number of its assignments in stateUnread.
-	unreadCount int
+	// window counts its assignments in stateUnread, and those that it has read.
+	window window
 	// roundTrip is the shortest recent delay of a reply. queueDelay is the peak of the excess over it, and halves in each
 	// timing.RetainedTimeStep. A mean would hide a host that stalls.
 	roundTrip, queueDelay time.Duration
-	// sampleTime is that of the latest recordDelay, rounded up to timing.RetainedTimeStep, or zero.
-	sampleTime clock.Time
+	// sampleTime and decayTime are those of the latest recordDelay and decayQueueDelay, rounded up to timing.RetainedTimeStep, or zero.
+	sampleTime, decayTime clock.Time
 }
 
 func (s *gatewayState) isUp(now clock.Time) bool {
@@ -45,14 +47,22 @@ func (s *gatewayState) recordDelay(now clock.Time, delay time.Duration) {
 	case s.sampleTime == 0:
 		s.sampleTime, s.roundTrip = sampleTime, delay
 	case sampleTime > s.sampleTime:
-		s.queueDelay >>= sampleTime.Sub(s.sampleTime) / timing.RetainedTimeStep
 		s.sampleTime, s.roundTrip = sampleTime, s.roundTrip+roundTripDrift
 	}
 	s.roundTrip = min(s.roundTrip, delay, timing.PushFailoverTimeout)
-	s.raiseQueueDelay(delay)
+	s.raiseQueueDelay(now, delay)
 }
 
-func (s *gatewayState) raiseQueueDelay(delay time.Duration) {
+// decayQueueDelay does not wait for a reply, because an old peak would lengthen the timeout of a gateway that has since crashed.
+func (s *gatewayState) decayQueueDelay(now clock.Time) {
+	if decayTime := timer.RoundUp(now); decayTime > s.decayTime {
+		s.queueDelay >>= decayTime.Sub(s.decayTime) / timing.RetainedTimeStep
+		s.decayTime = decayTime
+	}
+}
+
+func (s *gatewayState) raiseQueueDelay(now clock.Time, delay time.Duration) {
+	s.decayQueueDelay(now)
 	s.queueDelay = min(max(s.queueDelay, delay-s.roundTrip), maxQueueDelay)
 }
 
@@ -73,12 +83,16 @@ func (s *gatewayState) getCurrentDelay(now clock.Time) time.Duration {
 // getCost ranks the gateway for a new request. bestDelay is the least getCurrentDelay of all gateways, fairRate the requests a second
 // that each would read in equal shares, and jitter is random in [0, 1).
 //
-// The cost is how full the gateway's window is, which holds one round trip of fairRate. Near and far gateways so get equal shares, and a
-// queue reduces the share at once. The delay counts only where it is far above bestDelay: all groups measure it late and alike, so
-// they would otherwise move from one gateway to the next together.
+// The cost is the number of unread requests, relative to one round trip of fairRate. Near and far gateways so get equal shares, and a
+// queue reduces the share at once. Two outliers cost more. One is a delay far above bestDelay: a smaller difference must not count, because
+// all groups measure it late and alike, and would move from one gateway to the next together. The other is a full window: an idle
+// gateway with little CPU time answers probes sooner than the others in an overload, and must not get as long a queue.
 func (s *gatewayState) getCost(now clock.Time, bestDelay time.Duration, fairRate, jitter float64) float64 {
-	cost := (1 + jitter + float64(s.unreadCount)) / (1 + fairRate*s.roundTrip.Seconds())
-	if ratio := float64(s.getCurrentDelay(now)) / float64(2*bestDelay+negligibleQueueDelay); ratio > 1 {
+	unreadCount, inFlightCount := float64(s.window.unreadCount), fairRate*s.roundTrip.Seconds()
+	cost := (1 + jitter + unreadCount) / (1 + inFlightCount)
+	delayRatio := float64(s.getCurrentDelay(now)) / float64(2*bestDelay+negligibleQueueDelay)
+	windowRatio := unreadCount / (minGatewayWindowSize + inFlightCount + float64(s.window.getSize(now)))
+	if ratio := max(delayRatio, windowRatio); ratio > 1 {
 		cost *= math.Pow(ratio, slownessExponent)
 	}
 	return cost

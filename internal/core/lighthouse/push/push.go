@@ -277,7 +277,7 @@ func (c *Client) sendRequest(now clock.Time, t *target) {
 		return
 	}
 	assigned := &t.request.assignment
-	if !c.Gateways.updateAssignment(now, assigned, c.window.getReadRate(now)) {
+	if !c.Gateways.updateAssignment(now, assigned, float64(c.window.getSize(now))/timing.MaxPushQueueDelay.Seconds()) {
 		c.enterBacklog(t)
 		return
 	}
@@ -320,7 +320,7 @@ func (c *Client) HandleReply(now clock.Time, datagram []byte) (id identity.ID, g
 		return id, 0
 	}
 	c.window.recordReply(now, &t.request)
-	isAssigned := t.request.assignment.recordReply(&reply)
+	isAssigned := t.request.assignment.recordReply(now, &reply)
 	switch reply.Status {
 	case protocol.StatusPending:
 	case protocol.StatusFailed:

@@ -9,7 +9,7 @@ import (
 const minWindowSize = 128
 
 // window compares the requests that no gateway has read with those that they read in timing.MaxPushQueueDelay. By Little's law, more
-// of the former mean a longer wait than that.
+// of the former mean a longer wait than that. A Client has one window for all gateways, and one for each.
 type window struct {
 	unreadCount int
 	// readCount belongs to the period that ends at periodEnd, and previousReadCount to the one before.
@@ -28,10 +28,15 @@ func (w *window) advance(now clock.Time) {
 	w.readCount, w.previousReadCount, w.periodEnd = 0, w.readCount, now-now%period+period
 }
 
-// getReadRate returns the requests that all gateways read in a second.
-func (w *window) getReadRate(now clock.Time) float64 {
+// getSize returns the requests that are read in timing.MaxPushQueueDelay.
+func (w *window) getSize(now clock.Time) int {
 	w.advance(now)
-	return float64(max(w.readCount, w.previousReadCount)) / timing.MaxPushQueueDelay.Seconds()
+	return max(w.readCount, w.previousReadCount)
+}
+
+func (w *window) countRead(now clock.Time) {
+	w.advance(now)
+	w.readCount++
 }
 
 // remove ends the wait of r, which may already have ended.
@@ -43,9 +48,8 @@ func (w *window) remove(r *request) {
 }
 
 func (w *window) recordReply(now clock.Time, r *request) {
-	w.advance(now)
 	if r.isUnread {
-		w.readCount++
+		w.countRead(now)
 	}
 	w.remove(r)
 }
@@ -53,6 +57,5 @@ func (w *window) recordReply(now clock.Time, r *request) {
 // IsOverloaded reports whether the gateways answer, but a new push would wait for longer than timing.MaxPushQueueDelay. Requests
 // that find every gateway down do not count, so an outage refuses no call to an awake phone.
 func (c *Client) IsOverloaded(now clock.Time) bool {
-	c.window.advance(now)
-	return c.window.unreadCount > max(minWindowSize, c.window.readCount, c.window.previousReadCount)
+	return c.window.unreadCount > max(minWindowSize, c.window.getSize(now))
 }
