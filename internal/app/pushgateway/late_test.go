@@ -2,6 +2,7 @@ package pushgateway
 
 import (
 	"net"
+	"net/http"
 	"testing"
 	"time"
 
@@ -45,6 +46,33 @@ func TestRetryIsDeferredWhileTheGatewayHasAQueue(t *testing.T) {
 	f.now = f.now.Add(timing.PushRetryInterval)
 	require.Empty(t, sendRequest(timing.MaxPushRetryWait-1))
 	require.Len(t, f.subscription.Messages, 1)
+}
+
+func TestFailingServiceGetsOneRetryForEachFirstTry(t *testing.T) {
+	const firstTryCount = 20
+	failingOrigin, requestCount := startServer(t, http.StatusServiceUnavailable, "")
+	f := newFixture(t, failingOrigin)
+	sendRequest := func(origin string, isRetry bool) result {
+		defer f.senders.Wait()
+		f.attempt[0]++
+		request := push.Request{Attempt: f.attempt, Time: f.now.Unix(), Token: *f.sealToken(origin), IsRetry: isRetry}
+		return f.handleRequest(t.Context(), f.now, 0, request.Seal(nil, f.keys.Request), f.receiveReply)
+	}
+	for _, sender := range f.serviceSenders {
+		require.True(t, sender.retryBudget.AllowN(f.now, maxRequestsPerService))
+	}
+	for range firstTryCount {
+		require.Empty(t, sendRequest(failingOrigin, false))
+		require.Empty(t, sendRequest(failingOrigin, true))
+		require.Equal(t, resultDeferred, sendRequest(failingOrigin, true))
+		require.Equal(t, push.StatusFailed, f.reply.Status)
+	}
+	require.EqualValues(t, 2*firstTryCount, requestCount.Load())
+
+	f.now = f.now.Add(time.Second / minRetryRate)
+	for range burstSize {
+		require.Empty(t, sendRequest(f.service.URL, true), "a service that has recovered gets every retry")
+	}
 }
 
 func TestSocketReportsTheWaitOfADatagram(t *testing.T) {

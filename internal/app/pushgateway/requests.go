@@ -96,7 +96,7 @@ func (g *Gateway) handleRequest(ctx context.Context, now time.Time, wait time.Du
 		g.limits.completeAttempt(endTime, attempt, getStatus(outcome))
 		reportStatus(push.Reply{Status: getStatus(outcome), Attempt: attempt})
 	}
-	refusal := g.startPush(ctx, now, &request.Token, completeAttempt)
+	refusal := g.startPush(ctx, now, &request, completeAttempt)
 	if refusal != "" {
 		completeAttempt(now, refusal)
 	}
@@ -104,7 +104,8 @@ func (g *Gateway) handleRequest(ctx context.Context, now time.Time, wait time.Du
 }
 
 // startPush returns the reason for which it starts no push, or "" if it will call completeAttempt.
-func (g *Gateway) startPush(ctx context.Context, now time.Time, token *push.SealedToken, completeAttempt func(time.Time, result)) result {
+func (g *Gateway) startPush(ctx context.Context, now time.Time, request *push.Request, completeAttempt func(time.Time, result)) result {
+	token := &request.Token
 	digest := tokenDigest(sha256.Sum256(token[:]))
 	secrets, isCached := g.secrets.getSecrets(now, digest)
 	hasKey := isCached
@@ -122,6 +123,9 @@ func (g *Gateway) startPush(ctx context.Context, now time.Time, token *push.Seal
 	// A request that is not sent must not be charged to the endpoint's rate limit.
 	if g.serviceSenders[serviceIndex].isBackingOff(now, subscription.Endpoint) {
 		return resultThrottled
+	}
+	if !g.serviceSenders[serviceIndex].admitRequest(now, request.IsRetry) {
+		return resultDeferred
 	}
 	// The reader does this work, so that a lack of CPU time shows as a wait in the socket.
 	if !isCached {
@@ -144,7 +148,10 @@ func (g *Gateway) startPush(ctx context.Context, now time.Time, token *push.Seal
 		outcome := g.serviceSenders[serviceIndex].sendMessage(ctx, subscription.Endpoint, &secrets.message)
 		g.countResult(outcome)
 		endTime := now.Add(time.Since(startTime))
-		if outcome == resultFailed || outcome == resultThrottled {
+		switch outcome {
+		case resultAccepted:
+			g.serviceSenders[serviceIndex].grantRetry(endTime)
+		case resultFailed, resultThrottled:
 			g.limits.refundPush(endTime, subscription.Endpoint)
 		}
 		completeAttempt(endTime, outcome)

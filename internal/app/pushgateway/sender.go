@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/vanterra/mist/internal/core/logging"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
@@ -25,6 +27,8 @@ const (
 	// maxConnectionsPerHost connections carry maxRequestsPerService, with the 100 streams that an HTTP/2 server should allow.
 	maxConnectionsPerHost = 128
 	maxResponseSize       = 4096
+	// minRetryRate is the retries a second that a service gets without any other request.
+	minRetryRate = 20
 	// maxBackoffCount bounds sender.backoffEnds.
 	maxBackoffCount = 1 << 16
 )
@@ -37,6 +41,9 @@ type sender struct {
 	dialer    *pacedDialer
 	signer    *vapidSigner
 	logger    *slog.Logger
+	// retryBudget gains a token for each first try and each accepted message, so a service that fails gets at most twice its load.
+	// It holds a retry for every request that a dropped connection can fail at once.
+	retryBudget *rate.Limiter
 
 	mutex sync.Mutex
 	seed  maphash.Seed
@@ -49,6 +56,7 @@ func newSender(service string, vapidKey *ecdh.PrivateKey, contact string, logger
 	dialer := newPacedDialer()
 	return &sender{
 		service: service, dialer: dialer, signer: newVAPIDSigner(vapidKey, contact), logger: logger, seed: maphash.MakeSeed(), backoffEnds: map[uint64]time.Time{},
+		retryBudget: rate.NewLimiter(minRetryRate, maxRequestsPerService),
 		// A Transport follows no redirect, and Proxy is nil, so nothing adds a host to those that the operator lists.
 		transport: &http.Transport{
 			ForceAttemptHTTP2: true, DisableCompression: true, MaxResponseHeaderBytes: 4 * maxResponseSize,
@@ -151,6 +159,18 @@ func getBackoff(now time.Time, response *http.Response) time.Duration {
 	}
 	return min(backoff, limit)
 }
+
+// admitRequest charges a retry to retryBudget, or returns false. It never refuses a first try, because the endpoints that fail may be
+// those of one member.
+func (s *sender) admitRequest(now time.Time, isRetry bool) bool {
+	if isRetry {
+		return s.retryBudget.AllowN(now, 1)
+	}
+	s.grantRetry(now)
+	return true
+}
+
+func (s *sender) grantRetry(now time.Time) { s.retryBudget.AllowN(now, -1) }
 
 func (s *sender) isBackingOff(now time.Time, endpoint string) bool {
 	s.mutex.Lock()
