@@ -12,13 +12,17 @@ I compared them in a queueing model before the production clients (`fleet_test.g
 | The cost of a gateway | All healthy, at 80 to 85% load | 8 of 12 run for 10 ms of 200 ms, at 27% load |
 | --- | --- | --- |
 | The square of its peak delay, times its queued requests | 9% refused, and a median wait of 561 ms | not run |
-| The use of its window, times a penalty above twice the median gateway's delay | none refused; 99.5% within 30 ms | 99.5% within 5.2 s |
+| Its unread requests for each round trip, times a penalty above twice the median gateway's delay | none refused; 99.5% within 30 ms | 99.5% within 5.2 s |
 | The same, above twice the lower quartile's delay | none refused; 99.5% within 30 ms | 99.5% within 230 ms |
 | **The same, above twice the best gateway's delay** | none refused; 99.5% within 29 ms | 99.5% within 154 ms |
 
-The first design was right at a round trip of 2 ms, and unstable at 300 ms. All leaders moved to whichever gateway had the oldest peak, and overloaded it before a reply could tell them. A window cannot do that,
-because it counts a request when it is sent. The delay therefore only excludes outliers. I had expected the best gateway to be too strict a reference, but its own queue raises the tolerance as soon as it attracts too much.
+The first design was right at a round trip of 2 ms, and unstable at 300 ms. All leaders moved to whichever gateway had the oldest peak, and overloaded it before a reply could tell them. A count of unread requests cannot do that,
+because it rises when a request is sent. The delay therefore only excludes outliers. I had expected the best gateway to be too strict a reference, but its own queue raises the tolerance as soon as it attracts too much.
 The median is better only if all gateways stall and the rest is fully loaded: 0.3% refused, against 0.8%.
+
+An overload showed one more case. An idle gateway with a twentieth of a CPU then answers probes sooner than the others, and got as long a queue as they, so up to 5% of the pushes waited 2.7 s. A tighter tolerance for the delay
+did not help. A window for each gateway, of what it has read in the last second, did: 95% now wait under 1.1 s with each of ten seeds, and 99% under 2.5 s.
+With it, 46 leaders at half the load of 12 gateways, of which 5 starve, get 99.5% of their pushes sent within 121 ms.
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |
