@@ -28,7 +28,7 @@ Each row is one run of that quarter on 5 or 6 CPUs of a busy machine. It counts 
 
 | Change | Back at 99% after | Misses after the first second |
 | --- | --- | --- |
-| None | not within 40 s | |
+| None (the simulator fell behind) | not within 40 s | |
 | Only the relays' pacing, as with older phones | 21 s | 440 |
 | Only the phones' backoff | 31 s | 720 |
 | Both | 19 s | 52 |
@@ -46,5 +46,5 @@ The phones' delay alone cannot fit every uplink, because a phone does not know t
 
 ## What remains
 
-Logins now wait for spare capacity. In that workload the slowest, which started with the cut, completes about 48 s after the repair, against 36 s without the pacing.
+Logins now wait for spare capacity. In that workload the slowest, which started with the cut, completes about 48 s after the repair. That was 52 s before, and is 36 s with only the phones' backoff, which costs calls.
 Phones of earlier releases still send their hang-ups and wakes at the notice.

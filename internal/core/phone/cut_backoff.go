@@ -70,14 +70,8 @@ func (p *Phone) drawRepairTime(now, startTime clock.Time) clock.Time {
 func (p *Phone) resumeAfterRepair(now clock.Time, wasAwaitingRepair bool) {
 	var pacer probePacer
 	for _, c := range p.calls.entries {
-		c.checkAccess(now)
-		switch {
-		case !c.isActive() || !wasAwaitingRepair && c.peer.Home == p.GetHome():
-		case c.state == stateInviting && now.Sub(c.invite.startTime) < timing.HeartbeatInterval:
-		case c.state == stateInviting || c.state == stateClaiming:
-			c.timer = min(c.timer, now)
-		case c.needsOutageProbe() || c.transmissionCount > 0:
-			c.timer = min(c.timer, p.drawRepairTime(now, c.receiveTime).Add(pacer.takeDelay(c)))
+		if c.isActive() && (wasAwaitingRepair || c.peer.Home != p.GetHome()) {
+			c.resumeAfterRepair(now, &pacer)
 		}
 	}
 	p.resumeEndsAfterRepair(now, wasAwaitingRepair)
@@ -86,17 +80,34 @@ func (p *Phone) resumeAfterRepair(now clock.Time, wasAwaitingRepair bool) {
 	}
 }
 
+// resumeAfterRepair delays only a probe, or the messages for a silent peer. A user waits for any other, and an offer has a timeout.
+func (c *call) resumeAfterRepair(now clock.Time, pacer *probePacer) {
+	c.checkAccess(now)
+	dueTime := now
+	if c.isPeerSilent {
+		dueTime = c.phone.drawRepairTime(now, c.receiveTime)
+	}
+	if m := c.messages; m != nil && m.transmissionCount > 0 {
+		m.timer = min(m.timer, dueTime)
+	}
+	switch {
+	case c.state == stateInviting && now.Sub(c.invite.startTime) < timing.HeartbeatInterval: // A new attempt keeps its schedule.
+	case c.needsOutageProbe() || c.isProbing() && c.transmissionCount > 0:
+		c.timer = min(c.timer, c.phone.drawRepairTime(now, c.receiveTime).Add(pacer.takeDelay(c)))
+	case c.transmissionCount > 0:
+		c.timer = min(c.timer, dueTime)
+	}
+}
+
 // resumeAfterRepair delays no request without which the phone misses calls. The relays pace the logins.
 func (g *registration) resumeAfterRepair(now clock.Time) {
 	p := g.phone
 	switch r := g.request; {
 	case r == nil || r.isPaused:
-	case p.calls.hasAttempt():
-		r.timer = min(r.timer, now)
-	case g.isWaking() || r.isCommitted:
-		r.timer, r.transmissionCount = p.drawRepairTime(now, r.startTime), 0
+	case (g.isWaking() || r.isCommitted) && !p.calls.hasAttempt():
+		r.timer = p.drawRepairTime(now, r.startTime)
 	default:
-		r.timer, r.transmissionCount = now, 0
+		r.timer = min(r.timer, now)
 	}
 	if h := g.pushState; g.state == StateSuspending && h.transmissionCount > 0 {
 		h.timer = min(h.timer, p.drawRepairTime(now, h.startTime))

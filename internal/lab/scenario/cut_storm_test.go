@@ -237,3 +237,28 @@ func TestPhoneThatCouldNotSuspendDuringACutRingsAfterTheRepair(t *testing.T) {
 	require.True(t, network.RunUntil(call.HasEnded, time.Minute-timing.RepairDetectionTime))
 	require.Equal(t, phone.ReasonPeerHangup, call.EndReasons[phone.SideCallee])
 }
+
+func TestMessagesOfAConnectedCallAreNotDelayedAfterAShortCut(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []member{atHome, globalInside} {
+		network := startHomes(t, newHomesConfig())
+		var calls []*simnet.Call
+		for range 6 {
+			calls = append(calls, network.Connect(kind.register(network, "phone"), globalOutside.register(network, "peer")))
+		}
+		network.Run(20 * time.Second)
+		cut := network.CutRegion(homeRegion)
+		network.Run(8 * time.Second)
+		for _, call := range calls {
+			require.NoError(t, call.OfferUpdate(phone.SideCaller))
+			require.NoError(t, call.SendMessage(phone.SideCaller, []byte("message")))
+		}
+		network.Run(4 * time.Second)
+		cut.Repair()
+		network.Run(timing.RepairDetectionTime + timing.NoticePeriod)
+		for _, call := range calls {
+			require.NoError(t, call.AnswerUpdate(phone.SideCallee), "%s", kind)
+			require.Len(t, call.TakeMessages(phone.SideCallee), 1, "%s", kind)
+		}
+	}
+}
