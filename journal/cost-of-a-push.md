@@ -36,6 +36,13 @@ It uses several cores: 3,400 pushes a second on one CPU, and 8,900 on two, in si
 RFC 8291 describes a new key pair for each message. A receiver keeps no state, so it cannot depend on that, and each message still has its own salt, key and nonce. The service sees one public key for up to 30 s on one endpoint,
 which tells it only that the same gateway has sent both messages. The cache is indexed by a hash of the whole token, and holds no endpoint. Its keys open nothing without that token, which the gateway's own key opens anyway.
 
+The rings did not change. These are single runs on one lighthouse group without backbone delays, and none had a violation:
+
+| Ring within 20 s | Before | After |
+| --- | --- | --- |
+| `push-loss.toml` at an eighth of its size, without crashes | 99.56% of 3,839 | 99.76% of 3,813 |
+| `slow-push.toml` | all of 1,184 | all but one of 1,185 |
+
 ## Calls to awake phones
 
 A backlog of pushes still refuses calls to awake phones too. A refusal that depended on the callee's state would tell any caller, also a blocked one, whether that phone is awake.
