@@ -116,6 +116,14 @@ func (s *settings) getIncreaseFactor(headroom float64) float64 {
 	return headroom
 }
 
+// getDecreaseGain is higher on full CPUs. The scheduler serves a light router promptly, so its delay understates that of the heavy ones.
+func (s *settings) getDecreaseGain() float64 {
+	if s.areCPUsFull {
+		return 2 * decreaseGain
+	}
+	return decreaseGain
+}
+
 type decision struct {
 	tag         uint32
 	isAdmitted  bool
@@ -277,7 +285,7 @@ func (l *Limiter) adjustRate(now clock.Time, nextDelay time.Duration) {
 		return
 	// The estimate stays put while a backlog drains or the rate is unused, or it would wind up.
 	case excess > 0 && l.detector.delayGrowth >= 0 && l.rate >= minRateShare*l.capacity:
-		l.capacity = max(l.capacity*math.Pow(1-decreaseGain*min(relativeExcess, maxCapacityError), intervalCount), l.getMinCapacity())
+		l.capacity = max(l.capacity*math.Pow(1-l.getDecreaseGain()*min(relativeExcess, maxCapacityError), intervalCount), l.getMinCapacity())
 	case excess < 0 && l.interval.refused:
 		acceleration := l.increaseTime.Seconds() / accelerationTime.Seconds()
 		l.capacity *= 1 + intervalCount*l.getIncreaseFactor(min(-relativeExcess, 1))*min(increaseGain*(1+acceleration*acceleration), maxIncreaseGain)
