@@ -23,3 +23,17 @@ func TestRefusalOfALateRetransmissionIsReportedWithinTwoSeconds(t *testing.T) {
 	f.run(2*time.Second - refusalTime - timing.RefusalGrace/2)
 	require.Equal(t, []string{"busy overload"}, f.takeEvents())
 }
+
+func TestLostRefusalOfTheSecondTryDelaysNoOutcomeBeyondTwoSeconds(t *testing.T) {
+	f, _ := newRegisteredFixture(t)
+	f.phone.visit.estimate.roundTrip, f.phone.visit.estimate.registrationTime = 140*time.Millisecond, 0
+	require.Equal(t, time.Second, f.phone.visit.estimate.getPathTimeout())
+	f.callAlice()
+	f.refuse(f.takeFrame(wire.ClassInvite), wire.ReasonOverload, 0)
+	f.run(timing.RefusalRetryDelay)
+	f.takeFrame(wire.ClassInvite)
+	f.run(time.Second)
+	f.refuse(f.takeFrame(wire.ClassInvite), wire.ReasonOverload, 0)
+	f.run(time.Second - timing.RefusalRetryDelay)
+	require.Equal(t, []string{"busy overload"}, f.takeEvents())
+}

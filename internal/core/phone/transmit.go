@@ -44,6 +44,9 @@ func (c *call) transmit(now clock.Time) {
 			c.advanceInviteTimer(now.Add(timing.MaxConfirmationInterval))
 		case c.invite.hasReceipt:
 			c.advanceInviteTimer(now.Add(timing.MaxRefreshInterval))
+		case c.invite.isFirstRefused && c.transmissionCount == 2 && visit.estimate.isLongPath():
+			// It replaces the first transmission, and so has no longer timeout.
+			c.advanceInviteTimer(now.Add(visit.estimate.getPathTimeout()))
 		}
 	default:
 		c.sendRequest(now, visit.startTransmission(now, &c.retransmitter, usable, timing.InCallSchedule))
