@@ -83,6 +83,7 @@ func TestStallDoesNotCancelAHandoverThatNeedsTheLeadersVote(t *testing.T) {
 	term := leader.election.term
 	g.pauseAtHandover(leader)
 	leader.leadership.registrar.enqueue(new(g.buildRequest(1000, 0, 1)))
+	leader.leadership.scheduleProposal(leader.readClock())
 	g.run(timing.MinElectionTimeout + 20*time.Millisecond)
 	leader.isPaused = false
 	leader.advance() // The timer precedes the input.
