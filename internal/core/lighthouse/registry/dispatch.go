@@ -251,7 +251,7 @@ func (r *Replica) handleRaftMessage(now clock.Time, peer *peer, body []byte) err
 	isAccepted := true
 	switch message.GetType() {
 	case raftpb.MsgTimeoutNow:
-		isAccepted = r.election.canLead(now)
+		isAccepted = r.election.filterTimeoutNow(now, message)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		r.processRaftOutput(now)
 		isAccepted = r.election.filterVoteRequest(now, peer, message)

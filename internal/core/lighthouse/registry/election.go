@@ -47,6 +47,8 @@ type election struct {
 	activeUntil  clock.Time
 	campaignTime clock.Time
 	timeout      time.Duration
+	// rejectedTerm is the latest term whose candidate had a shorter log than this replica.
+	rejectedTerm uint64
 
 	// extension lengthens the timeouts of a probe under overload. It is a peak that decays from extensionTime on.
 	extension     time.Duration
@@ -110,6 +112,9 @@ func (e *election) updateRole(now clock.Time) (isDeposed, hasNewLeader bool) {
 	case isDeposed:
 		// If the challenger fails, this replica probably has the longest log, so it goes first.
 		e.campaignTime = now.Add(timing.ReplicationRetryInterval)
+	case isNewTerm && e.term == e.rejectedTerm:
+		// The candidate lacks entries that this replica has from the deposed leader, so it gets neither vote.
+		e.campaignTime = now
 	case isNewTerm:
 		// A vote waits for the disk.
 		e.campaignTime = now.Add(e.addJitter(min(e.timeout+2*e.store.syncLatency, timing.MaxElectionTimeout)))
@@ -178,6 +183,15 @@ func (e *election) startCampaign(now clock.Time) {
 	e.campaignTime = now.Add(e.addJitter(timing.ReplicationRetryInterval))
 }
 
+// filterTimeoutNow reports whether Raft may see a MsgTimeoutNow. Raft ignores one during a pre-vote, which a leader's stall causes just before
+// its handover. The message proves that its sender leads the term, so a heartbeat without a commit index may end that pre-vote.
+func (e *election) filterTimeoutNow(now clock.Time, message *raftpb.Message) bool {
+	if e.consensus.raft.BasicStatus().RaftState == raft.StatePreCandidate {
+		_ = e.consensus.raft.Step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: message.From, To: message.To, Term: message.Term}) // It has no error.
+	}
+	return e.canLead(now)
+}
+
 // filterVoteRequest reports whether Raft may see a MsgPreVote or MsgVote. Raft must have no output.
 func (e *election) filterVoteRequest(now clock.Time, sender *peer, message *raftpb.Message) bool {
 	candidate := logPosition{message.GetLogTerm(), message.GetIndex()}
@@ -188,6 +202,13 @@ func (e *election) filterVoteRequest(now clock.Time, sender *peer, message *raft
 			e.startCampaign(now)
 		}
 		return false
+	}
+	if message.GetType() == raftpb.MsgVote && message.GetTerm() > e.term && !e.isLeader() {
+		// The leader may have returned since the pre-vote, but the candidate's term deposes it anyway.
+		e.forgetLeader()
+		if candidate.isBefore(e.store.getLastPosition()) {
+			e.rejectedTerm = message.GetTerm()
+		}
 	}
 	return e.rejoin.permitsLog(candidate)
 }
