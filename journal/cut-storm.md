@@ -40,6 +40,7 @@ The phones' delay alone cannot fit every uplink, because a phone does not know t
 | --- | --- |
 | A lowest rate of logins that doubles every 12 s, so that a foreign queue cannot starve them | It overtook an uplink of 250 kbit/s after 20 s, and 12 of 60 calls were late. The pacing now ends if its lowest rate does not drain the queue. |
 | The backoff of 30 s for a CANCEL by identity too | Its round of four transmissions then kept a regional caller awake for a minute. It now has one transmission in a cut. |
+| The same delay for hang-ups in a region without a home | After the outage of 40 s in `reconnection.toml`, 54 hang-ups took over a minute. Their time counts from the repair only in a cut. |
 | Start the gates' own limiter at its floor | It shares a rate between calls and logins, and starts only at a queue of 70 ms, at which the regional lighthouses refuse calls too. |
 | Return a caller whose wake a cut has stopped to its suspension | It would never search, and so never leave a region whose routers alone are cut off. |
 | A portal that delays its notices by kind of phone | It must not know the kind. |
@@ -47,4 +48,4 @@ The phones' delay alone cannot fit every uplink, because a phone does not know t
 ## What remains
 
 Logins now wait for spare capacity. In that workload the slowest, which started with the cut, completes about 48 s after the repair. That was 52 s before, and is 36 s with only the phones' backoff, which costs calls.
-Phones of earlier releases still send their hang-ups and wakes at the notice.
+Phones of earlier releases still send their hang-ups and wakes at the notice, and so do all phones their hang-ups in a region without a home.

@@ -11,10 +11,15 @@ import (
 
 // A phone repeats a message that a cut stops only every timing.CutRetryInterval. At the repair, all phones of a region have such
 // messages, and no router may refuse those of a call. Each therefore leaves after a random delay. See journal/cut-storm.md.
+//
+// The portals of a region without a home report only their isolation. Just the registration then backs off, because the minute of a
+// hang-up counts from the repair only in a cut.
 
-// isInCutRegion reports whether the portals have told that the region, which has a home, reaches no other.
+// isInCutRegion reports whether the portals have told that the region, which has a home, reaches no other. It is false for a member of that
+// home while the portals do not reach it either, because that outage also stops calls that cross no border.
 func (v *portalConnections) isInCutRegion() bool {
-	return v.unreachableHomes.Contains(topology.GlobalHome)
+	isHomeDown := v.isAtHome() && v.attachments[0].isIsolated && v.attachments[1].isIsolated
+	return v.unreachableHomes.Contains(topology.GlobalHome) && !isHomeDown
 }
 
 // isLastinglyIsolated reports whether the portal of a serves no frame of this phone, for another reason than a restart of its relays.
@@ -66,8 +71,8 @@ func (p *Phone) drawRepairTime(now, startTime clock.Time) clock.Time {
 	return now.Add(p.host.drawBetween(0, min(max(now.Sub(startTime), 0), timing.RepairSpread)))
 }
 
-// resumeAfterRepair schedules the messages of calls, and all others if the phone has been awaiting the repair.
-func (p *Phone) resumeAfterRepair(now clock.Time, wasAwaitingRepair bool) {
+// resumeCallsAfterRepair schedules the messages of the calls that the cut has stopped, which are all if wasAwaitingRepair is set.
+func (p *Phone) resumeCallsAfterRepair(now clock.Time, wasAwaitingRepair bool) {
 	var pacer probePacer
 	for _, c := range p.calls.entries {
 		if c.isActive() && (wasAwaitingRepair || c.peer.Home != p.GetHome()) {
@@ -75,9 +80,6 @@ func (p *Phone) resumeAfterRepair(now clock.Time, wasAwaitingRepair bool) {
 		}
 	}
 	p.resumeEndsAfterRepair(now, wasAwaitingRepair)
-	if wasAwaitingRepair {
-		p.registration.resumeAfterRepair(now)
-	}
 }
 
 // resumeAfterRepair delays only a probe, or the messages for a silent peer. A user waits for any other, and an offer has a timeout.

@@ -52,7 +52,14 @@ func (v *portalConnections) applyPortalStatus(now clock.Time, index int, portalS
 	case wasAwaitingRepair || wasInCutRegion && !v.isInCutRegion():
 		// The repair reaches the portals one by one, so the other one gets the time to recover.
 		a.isolationTime, other.isolationTime = now, now
-		v.phone.resumeAfterRepair(now, wasAwaitingRepair)
+		if wasInCutRegion {
+			v.phone.resumeCallsAfterRepair(now, wasAwaitingRepair)
+		} else {
+			v.phone.calls.expediteTransmissions(now)
+		}
+		if wasAwaitingRepair {
+			g.resumeAfterRepair(now)
+		}
 	case wasIsolated && !other.isIsolated && other.isolationTime == a.isolationTime: // The other portal has told of the same repair.
 	case wasIsolated || v.unreachableSpines.Contains(group) && !portalStatus.UnreachableSpines.Contains(group):
 		v.phone.calls.expediteTransmissions(now)

@@ -121,7 +121,7 @@ func (v *portalConnections) startTransmission(now clock.Time, r *retransmitter, 
 		interval *= timing.ThrottledBackoffFactor
 	}
 	r.timer = now.Add(interval)
-	if v.shouldBackOffForCut() {
+	if v.isInCutRegion() && v.shouldBackOffForCut() {
 		v.backOffForCut(now, r)
 	}
 	return next

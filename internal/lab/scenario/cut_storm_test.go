@@ -262,3 +262,27 @@ func TestMessagesOfAConnectedCallAreNotDelayedAfterAShortCut(t *testing.T) {
 		}
 	}
 }
+
+// The minute of a hang-up counts from the repair only if the call crosses a cut.
+func TestHangupsArriveWithinAMinuteDespiteAnIsolationOfTheRelays(t *testing.T) {
+	t.Parallel()
+	const outageDuration = 45 * time.Second
+	for _, pair := range [][2]member{{globalOutside, atOtherHome}, {atHome, atHome}} {
+		network := startHomes(t, newHomesConfig())
+		var calls []*simnet.Call
+		for range 16 {
+			calls = append(calls, network.Connect(pair[0].register(network, "caller"), pair[1].register(network, "callee")))
+		}
+		network.Drop(hasPacketKind(access.PacketProbe)) // The phones must find no other region.
+		outage := network.Separate(simnet.ToNodes(network.GetGroup(topology.Relay, pair[0].region)...), simnet.ToNodes(network.GetLevel(topology.Spine)...))
+		for index, call := range calls {
+			require.NoError(t, call.Hangup(sides[index%2]))
+		}
+		network.Run(outageDuration)
+		outage.Heal()
+		network.Run(time.Minute - outageDuration)
+		for _, call := range calls {
+			require.True(t, call.HasEnded(), "%s of %s", call, pair[0])
+		}
+	}
+}
