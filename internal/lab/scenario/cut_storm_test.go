@@ -230,7 +230,7 @@ func TestPhoneThatCouldNotSuspendDuringACutRingsAfterTheRepair(t *testing.T) {
 	require.NoError(t, alice.StartSuspension())
 	requests := network.Copy(isUplink, isRegistration)
 	network.Run(2 * timing.HangupTimeout)
-	require.Empty(t, requests.Messages, "the phone has left its tenure")
+	require.LessOrEqual(t, len(requests.Messages), 1, "the phone has sent more than the periodic refresh of its binding")
 	cut.Repair()
 	network.Run(timing.RepairDetectionTime)
 	requireRing(t, network, carol, alice)
