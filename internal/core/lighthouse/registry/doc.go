@@ -36,6 +36,9 @@
 // 1.5 s old (200 ms on an unhealthy link, and up to 2 s more under overload). The follower with the longer log, or
 // else the lower router ID, is the candidate.
 //
+// A follower drops its leader at a request for its vote, because the candidate's term deposes that leader anyway. If its log is longer
+// than the candidate's, it campaigns at once.
+//
 // A leader hands over when it drains, or when it has reached fewer spine groups than another member for 1.5 s. It also
 // does when a write has waited for its disk for 2 s plus seven times the latest commit's latency, so a group whose disks
 // are all slow keeps its leader. It does when the mean wait of its input exceeds twice a follower's by 20 ms. Its
