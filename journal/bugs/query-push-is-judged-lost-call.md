@@ -7,4 +7,5 @@
   The history names every waiting attempt for a push, so the checker took it for proof that the refused one had reached its leader. This is inferred from the times, because a push does not show its cause.
 - **Fix.** A push proves nothing about refused attempts while a peer has a reason to query its recipient.
 - **Cost.** The checker misses a real loss of a refused attempt in that state. The deterministic simulation sees every commit, and does not.
-- **Tests.** `push-of-a-query-meets-a-refused-attempt.jsonl` failed before. Three variants of it must still fail: without the cut, after the peer has left, and with an attempt that was not refused.
+- **Tests.** `push-of-a-query-meets-a-refused-attempt.jsonl` failed before. Five variants of it must still fail: without the cut, with a short or an old one, after the peer has left, and with an attempt that was not refused.
+- **The first fix was too wide.** An independent tester (a model) showed that it excused a loss if the callee died minutes after the push, or an hour after a cut of 1 s.

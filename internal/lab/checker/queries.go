@@ -29,19 +29,20 @@ func (c *Checker) listConnectedCalls(dues []dueReport) map[history.Identity][]*r
 	return calls
 }
 
-// mayBePushOfQuery reports whether push may have been requested by the peer in one of connectedCalls. That peer must still be in its
-// call, and must have had a reason to find the pushed phone silent: a cut that the call crosses, or a process that died in the call.
+// mayBePushOfQuery reports whether push may have been requested by the peer in one of connectedCalls. That peer must still be in its call,
+// and the pushed phone must have been silent for timing.SilenceTimeout: it has lost power, or a cut separates them or has just ended.
 func (c *Checker) mayBePushOfQuery(push *history.Event, connectedCalls []*replay.Call) bool {
 	acceptTime := push.Time - push.Delay
 	return slices.ContainsFunc(connectedCalls, func(call *replay.Call) bool {
-		side, peerSide, connectTime := history.Caller, history.Callee, call.Times[replay.Outcome]
+		side, peerSide := history.Caller, history.Callee
 		if call.Callee == push.Identity {
 			side, peerSide = peerSide, side
 		}
-		hasCut := slices.ContainsFunc(c.state.Cuts, func(cut replay.Cut) bool {
-			return cut.StartTime <= acceptTime && cut.EndTime >= connectTime && c.state.CrossesBorder(call, cut.Region, acceptTime)
-		})
-		return connectTime+timing.SilenceTimeout <= acceptTime && call.Times[replay.GetEndStep(peerSide)] >= acceptTime-usualPushLag &&
-			(hasCut || !call.Has(replay.GetEndStep(side)) || call.EndReasons[side] == history.ReasonPowerOff)
+		isSilent := call.EndReasons[side] == history.ReasonPowerOff && call.Times[replay.GetEndStep(side)] <= acceptTime-timing.SilenceTimeout ||
+			slices.ContainsFunc(c.state.Cuts, func(cut replay.Cut) bool {
+				return max(cut.StartTime, call.Times[replay.Outcome])+timing.SilenceTimeout <= min(cut.EndTime, acceptTime) &&
+					cut.EndTime >= acceptTime-timing.SilentProbeInterval && c.state.CrossesBorder(call, cut.Region, acceptTime)
+			})
+		return isSilent && call.Times[replay.GetEndStep(peerSide)] >= acceptTime-usualPushLag
 	})
 }
