@@ -85,8 +85,9 @@ func (d *overloadDetector) addRound(round *congestionRound, roundTrip *roundTrip
 	// One round is never enough, however long it has waited for an acknowledgment.
 	overloadTime := max(timing.LinkOverloadTime, roundTrip.base*timing.LinkOverloadRoundTrips)
 	elapsed := min(round.duration, overloadTime/2)
+	hasQueue := min(round.queueDelay, round.minSample-roundTrip.getRouteBase()) > timing.LinkJitterAllowance
 	switch lossRate := round.getLossRate(); {
-	case isQueueDeep, lossRate > maxRandomLossRate, lossRate > maxQueuedLossRate && round.queueDelay > timing.LinkJitterAllowance:
+	case isQueueDeep, lossRate > maxRandomLossRate, lossRate > maxQueuedLossRate && hasQueue:
 		d.duration, d.lossCount = d.duration+elapsed, d.lossCount+round.lossCount
 	case d.duration > elapsed:
 		d.duration -= elapsed

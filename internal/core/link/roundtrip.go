@@ -9,6 +9,9 @@ import (
 
 const noSample = time.Duration(math.MaxInt64)
 
+// minStepJitterRatio separates an evident change of route from the bursts of links that share a queue.
+const minStepJitterRatio = 10
+
 // roundTripEstimator filters round-trip samples, which exclude the time spent in both routers.
 type roundTripEstimator struct {
 	latest, smoothed, deviation time.Duration
@@ -17,6 +20,8 @@ type roundTripEstimator struct {
 	jitter time.Duration
 	// base is the round trip without queueing. periodMin is the lowest sample since the last refresh.
 	base, periodMin time.Duration
+	// step is the largest rise between consecutive samples, as far as every later sample has exceeded base by it.
+	step time.Duration
 	// settledBase follows a large rise of base only after timing.StandingQueueTime, so that admission sees the queue of a
 	// surge until it has drained. unsettledCount is the number of refreshes since that rise.
 	settledBase    time.Duration
@@ -36,6 +41,7 @@ func (r *roundTripEstimator) addSample(sample time.Duration) {
 	if !r.hasSample {
 		*r = newRoundTripEstimator(sample)
 	}
+	r.step = max(0, min(max(r.step, sample-r.latest), sample-r.base))
 	r.jitter += ((r.latest - sample).Abs() - r.jitter) / 16
 	r.deviation += ((r.smoothed - sample).Abs() - r.deviation) / 4
 	r.smoothed += (sample - r.smoothed) / 8
@@ -73,7 +79,7 @@ func (r *roundTripEstimator) settleBase(isCongested bool) {
 	r.settledBase, r.unsettledCount = r.base, 0
 }
 
-// getSettledPathDelay is getPathDelay by settledBase.
+// getSettledPathDelay returns the time that a round trip spends in the path's queues, by settledBase.
 func (r *roundTripEstimator) getSettledPathDelay() time.Duration {
 	return max(0, min(r.latest, r.smoothed)-r.settledBase)
 }
@@ -81,14 +87,17 @@ func (r *roundTripEstimator) getSettledPathDelay() time.Duration {
 // hasStandingQueue reports whether a delay has recently lasted for timing.StandingQueueTime without congesting the link.
 func (r *roundTripEstimator) hasStandingQueue() bool { return r.standingQueueMemory > 0 }
 
-// getPathDelay returns the time that a round trip spends in the path's queues.
-func (r *roundTripEstimator) getPathDelay() time.Duration {
-	return max(0, min(r.latest, r.smoothed)-r.base)
-}
+// getRouteBase returns base, plus what a change of route may have added. A slight overload builds its queue over many samples. A route
+// changes in one step for each direction, so the larger step is at least half of the change. See journal/bugs/longer-lossy-route.md.
+func (r *roundTripEstimator) getRouteBase() time.Duration { return r.base + 2*r.step }
 
-// hasQueue reports whether the path delays packets by more than its jitter explains.
+// hasQueue reports whether the path delays packets by more than its jitter and an evident change of route explain.
 func (r *roundTripEstimator) hasQueue() bool {
-	return r.getPathDelay() > timing.LinkJitterAllowance+2*r.jitter
+	base := r.base
+	if r.step > minStepJitterRatio*r.jitter {
+		base = r.getRouteBase()
+	}
+	return min(r.latest, r.smoothed)-base > timing.LinkJitterAllowance+2*r.jitter
 }
 
 // isLongHaul reports whether the link should save bytes, at a cost in delay and CPU time.
