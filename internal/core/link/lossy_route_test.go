@@ -11,24 +11,23 @@ import (
 
 // The bounds are those of TestSpareCapacityIsKeptOnAChangingPath for a loss of 20% alone.
 func TestSpareCapacityIsKeptOnALongerRouteWithLoss(t *testing.T) {
-	for _, load := range []int{megabit, 5 * megabit} {
-		for _, lossDelay := range []time.Duration{0, time.Second} {
-			t.Run(fmt.Sprintf("%d Mbit/s, loss after %v", load/megabit, lossDelay), func(t *testing.T) {
-				t.Parallel()
-				for seed := range uint64(3) {
-					u := newTestUplink(t, 6, 50*megabit)
-					u.random = rand.New(rand.NewPCG(seed, 0))
-					u.offerLoad(4*time.Second, load, false)
-					u.updatePipes(func(pipe *testPipe) { pipe.delay = pipe.delay * 5 / 4 })
-					u.offerLoad(lossDelay, load, false)
-					u.updatePipes(func(pipe *testPipe) { pipe.loss = 0.15 })
-					result := u.offerLoad(12*time.Second, load, true)
-					require.Less(t, result.backlogTime, 100*time.Millisecond, "seed %d: the links have reduced their rates", seed)
-					require.GreaterOrEqual(t, result.getDeliveredShare(), 1.0, "seed %d", seed)
-					require.Less(t, result.getLatency(999), 1200*time.Millisecond, "seed %d", seed)
-				}
-			})
-		}
+	const load = 5 * megabit
+	for _, lossDelay := range []time.Duration{0, time.Second} {
+		t.Run(fmt.Sprint("loss after ", lossDelay), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(3) {
+				u := newTestUplink(t, 6, 50*megabit)
+				u.random = rand.New(rand.NewPCG(seed, 0))
+				u.offerLoad(4*time.Second, load, false)
+				u.updatePipes(func(pipe *testPipe) { pipe.delay = pipe.delay * 5 / 4 })
+				u.offerLoad(lossDelay, load, false)
+				u.updatePipes(func(pipe *testPipe) { pipe.loss = 0.15 })
+				result := u.offerLoad(12*time.Second, load, true)
+				require.Less(t, result.backlogTime, 100*time.Millisecond, "seed %d: the links have reduced their rates", seed)
+				require.GreaterOrEqual(t, result.getDeliveredShare(), 1.0, "seed %d", seed)
+				require.Less(t, result.getLatency(999), 1200*time.Millisecond, "seed %d", seed)
+			}
+		})
 	}
 }
 

@@ -8,6 +8,12 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
+// minDuplicationLossRate is the loss rate from which a repair is sent twice. One loss keeps a lossMeter above it for 36 packets.
+const minDuplicationLossRate = 0.01
+
+// maxTimeoutMargin lets the first repair leave before the link is suspected.
+const maxTimeoutMargin = timing.LinkSuspectTimeout - timing.LinkAckDelay - timing.LinkTick
+
 // recovery holds the packets in flight on one link, and detects their loss by time, as RACK does (RFC 8985).
 //
 // A lost packet is sent again under a new number, together with its original number. The receiver takes the
@@ -24,6 +30,9 @@ type recovery struct {
 	timeoutTime clock.Time
 	// reorderingWindow is the time beyond the round trip in which overtaken packets have been acknowledged.
 	reorderingWindow time.Duration
+	// timeoutMargin is the same for all first transmissions. A pause of the path or of the neighbor delays them, but hardly shows in
+	// the round trip's samples, which are those of the latest packets and exclude the neighbor's time.
+	timeoutMargin time.Duration
 	// hasSentFrames reports a frame since the last refresh.
 	hasSentFrames bool
 
@@ -102,18 +111,26 @@ func (r *recovery) recordDelivery(b *buffer, ack *acknowledgment, arrival clock.
 	if b.isPadded {
 		r.recordSizeProbe(ack.contains(b.original))
 	}
-	isFirstTransmission := b.number == b.original || !ack.contains(b.number)
-	if isFirstTransmission && r.largestAcked.isAfter(b.original) {
+	if isFirstTransmission := b.number == b.original || !ack.contains(b.number); !isFirstTransmission {
+		return
+	}
+	margin := (arrival.Sub(b.queueTime) - r.roundTrip.smoothed) * 5 / 4
+	r.timeoutMargin = max(r.timeoutMargin, min(margin, maxTimeoutMargin))
+	if r.largestAcked.isAfter(b.original) {
 		// RFC 8985 limits the window to a round trip. The acknowledgment of a late packet is also delayed.
-		excess, limit := arrival.Sub(b.queueTime)-r.roundTrip.smoothed, r.roundTrip.smoothed+timing.LinkAckDelay+timing.LinkTick
-		r.reorderingWindow = max(r.reorderingWindow, min(excess*5/4, limit))
+		r.reorderingWindow = max(r.reorderingWindow, min(margin, r.roundTrip.smoothed+timing.LinkAckDelay+timing.LinkTick))
 	}
 }
 
 // recordPathLoss excludes the losses of an overflow from the loss rate. All links of an uplink have them, so a frame
 // gains nothing by avoiding this one.
 func (r *recovery) recordPathLoss(isLost bool) {
-	r.addLossSample(isLost && !r.congestion.isCongested() && !r.roundTrip.hasQueue())
+	r.addLossSample(isLost && !r.mayOverflow())
+}
+
+// mayOverflow reports whether a full queue could explain a loss. A steep overload raises the round trip as suddenly as a longer route.
+func (r *recovery) mayOverflow() bool {
+	return r.congestion.isCongested() || r.roundTrip.hasQueue() || r.congestion.isOverloaded() && r.roundTrip.mayHaveQueue()
 }
 
 // isOldestSkipped reports whether a packet after the oldest one in flight has arrived.
@@ -130,7 +147,8 @@ func (r *recovery) getRepairTime() clock.Time {
 		return max(lossTime, r.congestion.getRepairTime(&r.roundTrip))
 	default:
 		// Silence repeats one packet per timeout. Its acknowledgment then shows which others are missing.
-		return roundUp(max(oldest.sendTime, r.timeoutTime).Add(r.roundTrip.getTimeout()), timing.LinkTick)
+		timeout := max(r.roundTrip.getTimeout(), r.roundTrip.smoothed+r.timeoutMargin)
+		return roundUp(max(oldest.sendTime, r.timeoutTime).Add(timeout), timing.LinkTick)
 	}
 }
 
@@ -167,9 +185,9 @@ func (r *recovery) takeLostPacket(buffers *pool, now clock.Time) (contents queue
 }
 
 // shouldDuplicateRepairs reports whether a repair is sent twice. A second loss would cost another round trip,
-// and random loss is no reason to save the bytes.
+// and random loss is no reason to save the bytes. On a path without recent loss, the likelier cause of a timeout is a pause.
 func (r *recovery) shouldDuplicateRepairs() bool {
-	return !r.congestion.isCongested() && !r.roundTrip.hasQueue() && r.getLossRate() < maxRandomLossRate
+	return !r.mayOverflow() && r.getLossRate() >= minDuplicationLossRate && r.getLossRate() < maxRandomLossRate
 }
 
 // refreshEstimates ages the estimates. Those of a link without frames since the last call start again.
@@ -177,8 +195,9 @@ func (r *recovery) refreshEstimates(nextNumber packetNumber) {
 	if r.hasSentFrames {
 		r.roundTrip.raiseBase(r.congestion.isCongested(), r.congestion.isOverloaded())
 		r.reorderingWindow -= r.reorderingWindow / 4
+		r.timeoutMargin -= r.timeoutMargin / 4
 	} else {
-		r.roundTrip, r.reorderingWindow = newRoundTripEstimator(r.roundTrip.latest), 0
+		r.roundTrip, r.reorderingWindow, r.timeoutMargin = newRoundTripEstimator(r.roundTrip.latest), 0, 0
 		r.congestion = newCongestionController(nextNumber, r.congestion.inFlightBytes)
 	}
 	r.hasSentFrames = false

@@ -100,6 +100,11 @@ func (r *roundTripEstimator) hasQueue() bool {
 	return min(r.latest, r.smoothed)-base > timing.LinkJitterAllowance+2*r.jitter
 }
 
+// mayHaveQueue holds sooner than hasQueue, and before admission refuses work for a queue. It may be wrong at little cost.
+func (r *roundTripEstimator) mayHaveQueue() bool {
+	return min(r.latest, r.smoothed)-r.base > timing.LinkJitterAllowance+r.jitter
+}
+
 // isLongHaul reports whether the link should save bytes, at a cost in delay and CPU time.
 func (r *roundTripEstimator) isLongHaul() bool { return r.base >= timing.LinkLongRoundTrip }
 

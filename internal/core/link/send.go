@@ -43,12 +43,12 @@ func (m *Mesh) sendFrame(route *node.Route, class wire.Class, deadline clock.Tim
 }
 
 // getFlushTime returns until when a frame waits for others to fill its packet. A deferrable one waits longer only on a link that has
-// just sent a packet, and so probably sends another.
+// just sent a packet, and so probably sends another. Behind a queue every frame does, because the headers that this saves shorten the queue.
 func (s *sender) getFlushTime(now clock.Time, class wire.Class, isDeferrable bool) clock.Time {
 	switch {
 	case class == wire.ClassControl || !s.roundTrip.isLongHaul():
 		return 0
-	case isDeferrable:
+	case isDeferrable, s.roundTrip.mayHaveQueue():
 		return roundUp(max(now, min(now, s.congestion.pacingTime).Add(timing.LinkDeferralPeriod)), timing.LinkFlushPeriod)
 	default:
 		return roundUp(now, timing.LinkFlushPeriod)
