@@ -20,7 +20,8 @@ type roundTripEstimator struct {
 	jitter time.Duration
 	// base is the round trip without queueing. periodMin is the lowest sample since the last refresh.
 	base, periodMin time.Duration
-	// step is the largest rise between consecutive samples, as far as every later sample has exceeded base by it.
+	// step is the largest rise between consecutive samples, as far as every later sample has exceeded base by it. A rise on top
+	// of more than one earlier step does not count, because it continues a queue.
 	step time.Duration
 	// settledBase follows a large rise of base only after timing.StandingQueueTime, so that admission sees the queue of a
 	// surge until it has drained. unsettledCount is the number of refreshes since that rise.
@@ -41,7 +42,10 @@ func (r *roundTripEstimator) addSample(sample time.Duration) {
 	if !r.hasSample {
 		*r = newRoundTripEstimator(sample)
 	}
-	r.step = max(0, min(max(r.step, sample-r.latest), sample-r.base))
+	if r.latest-r.base <= r.step+timing.LinkJitterAllowance+2*r.jitter {
+		r.step = max(r.step, sample-r.latest)
+	}
+	r.step = max(0, min(r.step, sample-r.base))
 	r.jitter += ((r.latest - sample).Abs() - r.jitter) / 16
 	r.deviation += ((r.smoothed - sample).Abs() - r.deviation) / 4
 	r.smoothed += (sample - r.smoothed) / 8
