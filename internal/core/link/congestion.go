@@ -25,6 +25,10 @@ const (
 	// it is maxQueuedLossRate. An overload passes both, because repairs add to it in every round.
 	maxRandomLossRate = 0.3
 	maxQueuedLossRate = 0.1
+	// A round that loses stormLossRate and stormLostBytes is mostly repairs, and counts as longer. The slow start of other flows
+	// loses about half of all packets, but a few packets can show any rate.
+	stormLossRate  = 0.65
+	stormLostBytes = 2 * sparseRoundBytes
 	// minOverloadLosses distinguishes an overload from chance on a link with little traffic.
 	minOverloadLosses = 10
 )
@@ -69,9 +73,9 @@ func (r *congestionRound) getLossRate() float64 {
 // overloadDetector describes the recent rounds in which the path delivered less than was sent.
 type overloadDetector struct {
 	// duration is that of those rounds, less that of the others.
-	duration       time.Duration
-	lossCount      int
-	previousSample time.Duration
+	duration                          time.Duration
+	lossCount                         int
+	previousSample, previousMinSample time.Duration
 	// deliveryRate is a moving average over all rounds.
 	deliveryRate float64
 }
@@ -85,8 +89,15 @@ func (d *overloadDetector) addRound(round *congestionRound, roundTrip *roundTrip
 	// One round is never enough, however long it has waited for an acknowledgment.
 	overloadTime := max(timing.LinkOverloadTime, roundTrip.base*timing.LinkOverloadRoundTrips)
 	elapsed := min(round.duration, overloadTime/2)
+	lossRate := round.getLossRate()
+	if lossRate > stormLossRate && round.lostBytes > stormLostBytes {
+		elapsed = min(round.duration*3/2, overloadTime/2)
+	}
+	// A shrinking queue shows that the overflow is ending without this link's help.
+	isDraining := lossRate <= maxRandomLossRate && round.minSample < d.previousMinSample-timing.LinkJitterAllowance-2*roundTrip.jitter
+	d.previousMinSample = round.minSample
 	hasQueue := min(round.queueDelay, round.minSample-roundTrip.getRouteBase()) > timing.LinkJitterAllowance
-	switch lossRate := round.getLossRate(); {
+	switch {
 	case isQueueDeep, lossRate > maxRandomLossRate, lossRate > maxQueuedLossRate && hasQueue:
 		d.duration, d.lossCount = d.duration+elapsed, d.lossCount+round.lossCount
 	case d.duration > elapsed:
@@ -94,7 +105,7 @@ func (d *overloadDetector) addRound(round *congestionRound, roundTrip *roundTrip
 	default:
 		d.duration, d.lossCount = 0, 0
 	}
-	return d.duration >= overloadTime && (isQueueDeep || d.lossCount >= minOverloadLosses)
+	return d.duration >= overloadTime && !isDraining && (isQueueDeep || d.lossCount >= minOverloadLosses)
 }
 
 func newCongestionController(nextNumber packetNumber, inFlightBytes int) congestionController {
