@@ -15,6 +15,6 @@
   Such rounds now get a wider allowance. The same allowance for all rounds upset the classes' shares behind a small buffer.
 - **Cost.** The link is still limited for those seconds. In 7 of 1,000 further cases it needed between 40 and 100 s to regain its rate; before these two changes 16 had not regained it after 40 s.
 - **Test.** `TestRateDoesNotDependOnEarlierConditions` in `internal/core/link` runs 32 seeded sequences of delay, loss and capacity at two loads. Without the fix 14 of the 64 fail.
-- **What remains.** On real processes, the round trips of an unlimited uplink rose from 160 to 200 ms, with 15% random loss. In the next 20 s only 25 to 42% of 100 calls a second rang within 2 s. In the 20 s after that, it was 98 and 85% at 42c8ca2a,
+- **What remained,** until [a later fix](longer-lossy-route.md). On real processes, the round trips of an unlimited uplink rose from 160 to 200 ms, with 15% random loss. In the next 20 s only 25 to 42% of 100 calls a second rang within 2 s. In the 20 s after that, it was 98 and 85% at 42c8ca2a,
   74% at a1934f90, and 62 to 94% in seven runs of later code, all on a loaded machine. With the longer route from the start it was 99.4%. I suspected that an unthrottled link adds an excess under 50 ms to its base too slowly, by an eighth every 3 s.
   Adding it at once gave 90, 84 and 97%, beside 94, 88 and 63% without that change, and did not improve the first 20 s. That shows no clear gain, and it would weaken admission, so it was not kept.
