@@ -127,15 +127,17 @@ func (s *receivedSet) getAckSize() int {
 	return 2 + 6*rangeCount
 }
 
-// buildAck returns the highest range, and those that have recently changed.
+// buildAck returns the highest range, and the lowest of those that have recently changed, which the sender would repair first. Under
+// reordering the higher ones change all the time, and would leave no room for them.
 func (s *receivedSet) buildAck(hold time.Duration) acknowledgment {
 	ack := acknowledgment{hold: hold}
-	for index := 0; index < s.rangeCount && ack.rangeCount < maxAckRanges; index++ {
-		if r := &s.ranges[index]; index == 0 || r.pendingAckCount > 0 {
+	for index := s.rangeCount - 1; index >= 0; index-- {
+		if r := &s.ranges[index]; index == 0 || r.pendingAckCount > 0 && ack.rangeCount < maxAckRanges-1 {
 			r.pendingAckCount = max(r.pendingAckCount, 1) - 1
 			ack.ranges[ack.rangeCount] = r.packetRange
 			ack.rangeCount++
 		}
 	}
+	slices.Reverse(ack.ranges[:ack.rangeCount])
 	return ack
 }

@@ -54,3 +54,15 @@ func TestNearlyFullUplinkCarriesShortFramesInFewerPackets(t *testing.T) {
 		require.Zero(t, u.upward.dropCount, "seed %d", seed)
 	}
 }
+
+// About 60 packets of a link overtake each other, so the received ones form far more than maxAckRanges ranges.
+func TestHeavyReorderingOfABusyLinkIsNoLoss(t *testing.T) {
+	t.Parallel()
+	const load, seconds = 10 * megabit, 6
+	u := newTestUplink(t, 2, 150*megabit)
+	u.offerLoad(2*time.Second, load, false)
+	u.updatePipes(func(pipe *testPipe) { pipe.jitter = 120 * time.Millisecond })
+	result := u.offerLoad(seconds*time.Second, load, true)
+	require.GreaterOrEqual(t, result.getDeliveredShare(), 1.0)
+	require.Less(t, float64(result.ipBytes)/(seconds*load), 1.25)
+}
