@@ -127,17 +127,25 @@ func (s *receivedSet) getAckSize() int {
 	return 2 + 6*rangeCount
 }
 
-// buildAck returns the highest range, and the lowest of those that have recently changed, which the sender would repair first. Under
-// reordering the higher ones change all the time, and would leave no room for them.
+// buildAck returns the highest range, and those that have recently changed. A change that no acknowledgment has reported precedes the
+// repetitions, the lowest first. Under reordering the high ranges change all the time, and would leave no room for a late packet.
 func (s *receivedSet) buildAck(hold time.Duration) acknowledgment {
-	ack := acknowledgment{hold: hold}
-	for index := s.rangeCount - 1; index >= 0; index-- {
-		if r := &s.ranges[index]; index == 0 || r.pendingAckCount > 0 && ack.rangeCount < maxAckRanges-1 {
-			r.pendingAckCount = max(r.pendingAckCount, 1) - 1
-			ack.ranges[ack.rangeCount] = r.packetRange
-			ack.rangeCount++
+	indexes := append(make([]int, 0, maxAckRanges), 0)
+	for index := s.rangeCount - 1; index > 0 && len(indexes) < maxAckRanges; index-- {
+		if s.ranges[index].pendingAckCount == ackRepeatCount {
+			indexes = append(indexes, index)
 		}
 	}
-	slices.Reverse(ack.ranges[:ack.rangeCount])
+	for index := 1; index < s.rangeCount && len(indexes) < maxAckRanges; index++ {
+		if count := s.ranges[index].pendingAckCount; count > 0 && count < ackRepeatCount {
+			indexes = append(indexes, index)
+		}
+	}
+	slices.Sort(indexes)
+	ack := acknowledgment{hold: hold, rangeCount: min(len(indexes), s.rangeCount)}
+	for position, index := range indexes {
+		r := &s.ranges[index]
+		ack.ranges[position], r.pendingAckCount = r.packetRange, max(r.pendingAckCount, 1)-1
+	}
 	return ack
 }
