@@ -22,6 +22,7 @@ The fourth row looked best, and rang 22% of the calls on real processes, probabl
 The chosen rule rang 99.3 and 99.5% in the first 20 s.
 
 Duplicating repairs behind every such step cost up to 4 points of the frames in a real overload. They are duplicated only if the step exceeds ten times the jitter, and no recent round has shown an overload.
+Behind a buffer of 20 ms a step hid the whole queue, and two of 18 links missed an overload. A step therefore ends once half the time of an overload has passed, and while the link is limited.
 
 ## Pauses and a nearly full uplink
 
@@ -49,7 +50,20 @@ Two more changes concern the start of a limit.
 | A round that loses 65% and 30 KB counts 1.5 times. | Twice the capacity behind admission caused 4,890 drops. | 4,140 |
 
 Without the 30 KB, the second change made sparse links by satellite limit themselves again. A link that gets nothing through a short storm can miss it, and overflow the uplink later.
-Behind admission, 90.7% of the admitted frames therefore arrive in the mean of 24 runs, against 91.4% before all these changes.
+
+## All changes together
+
+They include [a fix of the acknowledgments](bugs/reordering-counts-as-loss.md).
+
+| | Before | After |
+| --- | --- | --- |
+| Twice the capacity behind admission, 24 runs: admitted frames that arrive; drops | 91.4%; 4,570 | 91.2%; 3,820 |
+| Cases of the link's tests of uplinks that miss their bound, on eight other seeds | 9 | 4 |
+| Sleeping phones on 1 Mbit/s: calls that ring, of 1,100 at 55 a second | 1,044 | 1,100 |
+| The same, of 1,200 at 60 a second | 857 | 936 |
+| The same, of 1,100 at 110 a second | 459 | 564 |
+
+55 calls a second no longer cause a refusal, so `TestEveryAttemptOnAFullUplinkRingsOrIsRefused` now offers 58. It also passes at 60 and 63.
 
 ## Not built
 

@@ -14,7 +14,7 @@ import (
 	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
-// thinRegion is behind an uplink of thinUplinkRate, which carries about 50 calls a second.
+// thinRegion is behind an uplink of thinUplinkRate, which carries about 55 calls a second.
 const (
 	thinRegion     topology.GroupID = 1
 	thinUplinkRate float64          = 1_000_000
@@ -99,7 +99,7 @@ func TestEveryAttemptOnAFullUplinkRingsOrIsRefused(t *testing.T) {
 	t.Parallel()
 	shorttest.SkipUnlessSelected(t)
 	for name, surge := range map[string]callSurge{
-		"slight excess": {callsPerSecond: 55, duration: 20 * time.Second},
+		"slight excess": {callsPerSecond: 58, duration: 20 * time.Second},
 		"surge":         {callsPerSecond: 110, duration: 10 * time.Second},
 		"surge of home": {callsPerSecond: 220, duration: 6 * time.Second, hasRegionalCallers: true},
 	} {
