@@ -22,7 +22,8 @@ The fourth row looked best, and rang 22% of the calls on real processes, probabl
 The chosen rule rang 99.3 and 99.5% in the first 20 s.
 
 Duplicating repairs behind every such step cost up to 4 points of the frames in a real overload. They are duplicated only if the step exceeds ten times the jitter, and no recent round has shown an overload.
-Behind a buffer of 20 ms a step hid the whole queue, and two of 18 links missed an overload. A step therefore ends once half the time of an overload has passed, and while the link is limited.
+Behind a buffer of 20 ms a step hid the whole queue, and two of 18 links missed an overload. A step therefore ends in a storm of repairs, once half the time of an overload has passed.
+That time alone was wrong: one long round with a single loss reached it, and three of six real runs rang only 24 to 66%.
 
 ## Pauses and a nearly full uplink
 
@@ -57,7 +58,7 @@ They include [a fix of the acknowledgments](bugs/reordering-counts-as-loss.md).
 
 | | Before | After |
 | --- | --- | --- |
-| Twice the capacity behind admission, 24 runs: admitted frames that arrive; drops | 91.4%; 4,570 | 91.2%; 3,820 |
+| Twice the capacity behind admission, 24 runs: admitted frames that arrive; drops | 91.4%; 4,570 | 91.1%; 3,870 |
 | Cases of the link's tests of uplinks that miss their bound, on eight other seeds | 9 | 4 |
 | Sleeping phones on 1 Mbit/s: calls that ring, of 1,100 at 55 a second | 1,044 | 1,100 |
 | The same, of 1,200 at 60 a second | 857 | 936 |

@@ -92,13 +92,13 @@ func (d *overloadDetector) addRound(round *congestionRound, roundTrip *roundTrip
 	lossRate := round.getLossRate()
 	if lossRate > stormLossRate && round.lostBytes > stormLostBytes {
 		elapsed = min(round.duration*3/2, overloadTime/2)
+		if d.duration > overloadTime/2 {
+			roundTrip.step = 0 // It was the start of this overload. The link must not miss its end, when other links have reduced the loss.
+		}
 	}
 	// A shrinking queue shows that the overflow is ending without this link's help.
 	isDraining := lossRate <= maxRandomLossRate && round.minSample < d.previousMinSample-timing.LinkJitterAllowance-2*roundTrip.jitter
 	d.previousMinSample = round.minSample
-	if d.duration > overloadTime/2 {
-		roundTrip.step = 0 // It was the start of this overload. The link must not miss its end, when other links have reduced the loss.
-	}
 	hasQueue := min(round.queueDelay, round.minSample-roundTrip.getRouteBase()) > timing.LinkJitterAllowance
 	switch {
 	case isQueueDeep, lossRate > maxRandomLossRate, lossRate > maxQueuedLossRate && hasQueue:
@@ -198,9 +198,6 @@ func (c *congestionController) advanceRound(now clock.Time, largestAcked, nextNu
 	if round.ackedBytes < sparseRoundBytes {
 		// Jitter remains in the minimum of a few samples. Taken for a queue, it would keep a slow link slow.
 		round.queueDelay -= 3 * roundTrip.jitter / time.Duration(max(round.sampleCount, 1))
-	}
-	if c.isCongested() {
-		roundTrip.step = 0 // The limiter's own pauses cause steps, and limitReview finds a longer route.
 	}
 	switch {
 	case c.overload.addRound(round, roundTrip, round.peakBytes >= c.window):
