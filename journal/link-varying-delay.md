@@ -19,7 +19,7 @@ Six links carry 5 of 50 Mbit/s when the route becomes 25% longer and loses 15%. 
 | That, with all the changes of the next section but the last two | 100% | 100% | 510 | 1,096 |
 
 The fourth row looked best, and rang 22% of the calls on real processes, probably because the busy host's jitter hid the step. It also failed when one direction grew three times as much as the other.
-The chosen rule rang 99.3 and 99.5% in the first 20 s.
+The final code rang 99.1 and 98.7% in the first 20 s, on a busy host.
 
 Duplicating repairs behind every such step cost up to 4 points of the frames in a real overload. They are duplicated only if the step exceeds ten times the jitter, and no recent round has shown an overload.
 Behind a buffer of 20 ms a step hid the whole queue, and two of 18 links missed an overload. A step therefore ends in a storm of repairs, once half the time of an overload has passed.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // The bounds are those of TestSpareCapacityIsKeptOnAChangingPath for a loss of 20% alone.
@@ -42,4 +44,18 @@ func TestQueueOfASlightOverloadIsNoLongerRoute(t *testing.T) {
 		result := u.offerLoad(15*time.Second, capacity, true)
 		require.Less(t, result.getLatency(900), 2*u.upward.maxDelay, "seed %d", seed)
 	}
+}
+
+func TestSpareCapacityIsKeptOnALossyRouteWhoseDelayGrowsGradually(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the links have reduced their rates", func(t *testing.T) {
+		const load = 5 * megabit
+		u := newTestUplink(t, 6, 50*megabit)
+		u.offerLoad(4*time.Second, load, false)
+		for range 20 {
+			u.updatePipes(func(pipe *testPipe) { pipe.delay, pipe.loss = pipe.delay+time.Millisecond, 0.15 })
+			u.offerLoad(100*time.Millisecond, load, false)
+		}
+		require.Less(t, u.offerLoad(12*time.Second, load, true).backlogTime, 100*time.Millisecond, "the links have reduced their rates")
+	})
 }
