@@ -68,12 +68,34 @@ func (p *Phone) completeSuspension() {
 	p.PowerOff()
 }
 
-// cancelDeparture must precede each change of state that abandons a suspension. A departing phone needs new attachments, as for a wake.
+// cancelDeparture must precede each change of state that abandons or repeats a suspension. A departing phone needs new attachments, as for a wake.
+// It first repeats the unconfirmed detaches, and those attachments become predecessors.
 func (p *Phone) cancelDeparture(now clock.Time, region topology.GroupID) {
-	if p.isDeparting() {
-		roundTripMilliseconds := p.visit.getSavedRoundTrip()
-		p.registration.pushState.detachTimer = 0
-		p.visit.start(now, region)
-		p.visit.restoreRoundTrip(roundTripMilliseconds)
+	if !p.isDeparting() {
+		return
 	}
+	h, v := p.registration.pushState, &p.visit
+	h.detachTimer = 0
+	if region == 0 {
+		return // The phone sends nothing between LeaveNetwork and ChangeNetwork.
+	}
+	if region == v.region {
+		v.sendDetaches()
+	}
+	if secrets := p.listPredecessors(true); len(secrets) > 0 {
+		h.predecessors = &predecessors{secrets: secrets, startTime: now}
+	}
+	roundTripMilliseconds := v.getSavedRoundTrip()
+	v.start(now, region)
+	v.restoreRoundTrip(roundTripMilliseconds)
+}
+
+// submitAcknowledgments must follow each acknowledgment by the application. A departing phone has no route for it, and so registers
+// and suspends again.
+func (p *Phone) submitAcknowledgments(now clock.Time) {
+	if p.isDeparting() {
+		p.cancelDeparture(now, p.visit.region)
+		p.registration.restartRequest(now)
+	}
+	p.calls.advanceInbox(now)
 }

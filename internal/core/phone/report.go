@@ -17,14 +17,15 @@ func (p *Phone) AcknowledgeCall(now clock.Time, id CallID) {
 		table.Acknowledge(now, attempt)
 		// One request confirms a full list of the acknowledgments that in-call messages have carried.
 		table.FlushAcknowledgments(signaling.MaxListedCalls - 1)
-		p.calls.advanceInbox(now)
+		p.submitAcknowledgments(now)
 	}
 }
 
 // AcknowledgeDroppedReports reports that the application has taken the EventDroppedReports with count.
 func (p *Phone) AcknowledgeDroppedReports(now clock.Time, count uint32) {
-	p.calls.incoming.AcknowledgeDrops(count)
-	p.calls.advanceInbox(now)
+	if p.calls.incoming.AcknowledgeDrops(count) {
+		p.submitAcknowledgments(now)
+	}
 }
 
 // handleRecord reports, releases or acknowledges the record in an inbox response.

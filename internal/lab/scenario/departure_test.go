@@ -48,6 +48,12 @@ func TestSuspensionOnAVerySlowLinkShowsNoShortLease(t *testing.T) {
 func startDeparture(t *testing.T) (network *simnet.Network, alice, bob *simnet.Phone) {
 	network, alice, bob = startSixPortalPair(t, 700*time.Millisecond, 0)
 	network.Run(traceLifetime)
+	waitForDeparture(t, network, bob)
+	return network, alice, bob
+}
+
+// waitForDeparture starts a suspension of bob, and returns when its detaches have arrived and their confirmation has not.
+func waitForDeparture(t *testing.T, network *simnet.Network, bob *simnet.Phone) {
 	require.NoError(t, bob.StartSuspension())
 	network.WaitUntil(func() bool {
 		for _, portal := range network.GetLevel(topology.Portal) {
@@ -58,7 +64,6 @@ func startDeparture(t *testing.T) (network *simnet.Network, alice, bob *simnet.P
 		return true
 	})
 	require.Equal(t, phone.StateSuspending, bob.GetState())
-	return network, alice, bob
 }
 
 func TestPushToADepartingPhoneRingsPromptly(t *testing.T) {

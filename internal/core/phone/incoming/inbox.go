@@ -42,11 +42,13 @@ func (t *Table[Invite]) FlushAcknowledgments(maxCount int) {
 	}
 }
 
-// AcknowledgeDrops records that the application has received count from ReceiveResponse.
-func (t *Table[Invite]) AcknowledgeDrops(count uint32) {
-	if count != 0 && count <= t.inbox.reportedDropCount {
-		t.inbox.acknowledgedDropCount, t.inbox.isPaused = count, false
+// AcknowledgeDrops records that the application has received count from ReceiveResponse, and reports whether that needs a request.
+func (t *Table[Invite]) AcknowledgeDrops(count uint32) bool {
+	if count == 0 || count > t.inbox.reportedDropCount {
+		return false
 	}
+	t.inbox.acknowledgedDropCount, t.inbox.isPaused = count, false
+	return true
 }
 
 // HasUnconfirmedChanges reports whether a release or an acknowledgment needs a request.
