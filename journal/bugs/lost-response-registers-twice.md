@@ -7,5 +7,6 @@
 - **Result.** With one of four portals down and each wake's first response lost, a real lighthouse's disk had two rows for 0 of that region's 30 phones, and had for 16.
 - **Rejected.** A retry of the first portals before the switch would delay every wake that draws two failed portals.
 - **Cost.** That wake has two more handshakes and two detaches, and one commit less. Both take one round trip.
+  If the first portals stay silent, [the ring is later](silent-first-portals-delay-ring.md).
 - **Left open.** After a second switch of portals, a conflict does not show which request has committed.
 - **Tests.** Those of `abandoned_request_test.go`.

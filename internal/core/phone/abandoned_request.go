@@ -7,6 +7,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/location/access"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -56,7 +57,14 @@ func (v *portalConnections) findAbandonedRequest() *abandonedRequest {
 	return nil
 }
 
+func (v *portalConnections) discardFallbackPortals() {
+	if h := v.phone.registration.pushState; h != nil {
+		clear(h.fallbackPortals[:])
+	}
+}
+
 func (v *portalConnections) discardAbandonedRequest() {
+	v.discardFallbackPortals()
 	if abandoned := v.findAbandonedRequest(); abandoned != nil {
 		for _, id := range abandoned.ids {
 			v.trackAttachment(id, false)
@@ -87,7 +95,12 @@ func (v *portalConnections) restoreAbandonedRequest(now clock.Time, reply *signa
 	if !isCommitted || !g.needsFirstPacket() || hasLease {
 		return false
 	}
+	// If the abandoned portals stay silent, the next request must meet no conflict, and go to portals that answer.
+	g.version, g.login.isSpineGroupCommitted = reply.Version, true
 	for index := range v.attachments {
+		if v.attachments[index].isEstablished {
+			g.pushState.fallbackPortals[index] = v.attachments[index].portal.ID
+		}
 		v.sendDetach(index)
 		v.closeAttachment(index)
 		a, hello := &v.attachments[index], access.Hello{Seed: abandoned.seeds[index], IsRetry: true}
@@ -102,5 +115,13 @@ func (v *portalConnections) restoreAbandonedRequest(now clock.Time, reply *signa
 			v.sendInitiation(now, index)
 		}
 	}
+	// The replaced handshakes have just measured the round trip, so the timeout needs no backoff.
+	first := &v.attachments[0]
+	first.timer = min(first.timer, now.Add(max(timing.WakeHandshakeTimeout, v.estimate.roundTrip*3/2)))
 	return true
+}
+
+func (v *portalConnections) isFallbackPortal(id topology.RouterID) bool {
+	h := v.phone.registration.pushState
+	return h != nil && slices.Contains(h.fallbackPortals[:], id)
 }

@@ -146,7 +146,7 @@ func (v *portalConnections) selectPortal(index int) (selected *topology.PortalEn
 			continue
 		case previous != nil && portal.ID == previous.ID:
 			rank = portalRankPrevious
-		case isProbed != nil && isProbed(portal.ID):
+		case isProbed != nil && isProbed(portal.ID) || v.isFallbackPortal(portal.ID):
 			return portal
 		case v.isPortalLost(portal.ID):
 			rank = portalRankLost
@@ -221,6 +221,7 @@ func (v *portalConnections) drawHandshakeDelay(now clock.Time, retryAfter time.D
 
 func (v *portalConnections) establishAttachment(now clock.Time, index int, session *access.Session, handshakeResponse *access.HandshakeResponse) {
 	v.probeCallsAfterOutage(now, true)
+	v.discardFallbackPortals()
 	a := &v.attachments[index]
 	requestTime, sendTime := a.requestTime, a.sendTime
 	isHonored, hasEarlyFrame := a.token.GetDelivery() == handshakeResponse.Token.GetDelivery(), a.initiator.Packet.EarlyFrame != nil && !a.initiator.Hello.IsStandby

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/push"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // The errors of SetSubscription and Suspend.
@@ -39,6 +40,8 @@ type pushState struct {
 	predecessors *predecessors
 	// abandonedRequest lasts from a wake's first switch of portals to the next reply.
 	abandonedRequest *abandonedRequest
+	// fallbackPortals holds the portals that restoreAbandonedRequest has left, until the next handshake response or switch of portals.
+	fallbackPortals [2]topology.RouterID
 
 	// retransmitter belongs to the latest Suspend.
 	retransmitter

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 func TestWakeAtAFailedPortalRegistersOnceAfterALostResponse(t *testing.T) {
@@ -44,4 +45,29 @@ func TestWakeWithLateResponsesDoesNotReturnToItsFirstPortals(t *testing.T) {
 	network.Run(traceLifetime)
 	require.True(t, bob.IsRegistered())
 	require.False(t, further.HasMatched())
+}
+
+func TestWakeRingsInTimeIfOnlyTheUplinkToItsFirstPortalsWorks(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{60 * time.Millisecond, 300 * time.Millisecond} {
+		t.Run(fmt.Sprint("round trip ", roundTrip), func(t *testing.T) {
+			t.Parallel()
+			network, alice, bob := startSixPortalPair(t, roundTrip, 0)
+			suspendPhone(t, network, bob)
+			network.Run(traceLifetime)
+			initiations := network.Copy(isInitiation, simnet.From(bob))
+			call := alice.Call(bob)
+			network.WaitUntil(func() bool { return len(initiations.Messages) == 2 })
+			// Only the second pair of portals reaches bob.
+			network.Drop(simnet.To(bob), func(message *simnet.Message) bool {
+				sent := initiations.Messages
+				return len(sent) < 4 || message.From != sent[2].To && message.From != sent[3].To
+			})
+			// Two timeouts and two round trips, and the delays between the routers.
+			require.True(t, network.RunUntil(call.HasRung, 2*max(timing.WakeHandshakeTimeout, roundTrip*3/2)+2*roundTrip+200*time.Millisecond))
+			require.NoError(t, call.Cancel())
+			network.Run(traceLifetime)
+			requireOnlyUsedAttachments(t, network, bob)
+		})
+	}
 }
