@@ -34,6 +34,18 @@ Only the last option was built.
 | The portal states the phone's address, and the phone compares it with a saved one | Rejected. Every handshake would grow, the profile would hold the address, and a portal that states a constant links all moves. |
 | The portal lists the attachments at the address, and the phone ends its own | Chosen. Salted tags and a fixed length tell another phone behind that NAT nothing. |
 
+The list costs a portal one more scan of its table in each second with a request, and 2.5 µs for each reply. The table shows the CPU time of one sweep of 100,000 attachments, as the mean of 20 on a busy machine, without the socket.
+
+| Requests in that second | One attachment for each IP address | 5,000 for each |
+| --- | --- | --- |
+| 0 | 1.1 ms | 1.1 ms |
+| 1 | 3.6 ms | 3.9 ms |
+| 1,000 | 7.7 ms | 6.0 ms |
+| 10,000 | 29 ms | 26 ms |
+
+A large NAT therefore costs nothing more. A login without a saved record sends no request, and each request of a wake follows a handshake, which costs more.
+The list stays at eight tags, because a longer one would let a dishonest portal test more attachments. An address with more has several attachments with or without the wake.
+
 ## The repair policy
 
 | Option | Result |
