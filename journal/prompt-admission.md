@@ -33,7 +33,13 @@ The cells are connected calls a second, and the share of the refusals that came 
 | The bugs fixed, leaders as a last resort, a cubic increase, and a start at 20 ms on full CPUs | 278; 98.8% | 241; 99.6% | 220; 99.9% |
 | Portals drop speculative retransmissions | 285; 84.2% of 19 | 279; 84.7% | 354; 99.9% |
 | A start at the surge from the usual rate, a slower idle delay, and the caller's bound of 1.9 s | 229; 99.7% | 280; 99.9% | 278; 100% |
-| The same again | 282; 100% | 286; 99.8% | 345; 100% |
+| The same again, twice | 282; 100% and 281; 100% | 286; 99.8% and 354; 100% | 345; 100% and 276; 98.5% |
+| Only registrations are dropped, and the increase is cubic only on full CPUs | 277; 96.9% of 351 | 250; 99.8% | 274; 100% |
+| Twice the decrease on full CPUs, two runs | 277; 100% and 272; 100% | 348; 99.9% and 277; 100% | 396; 100% and 359; 100% |
+| A refused invite's second try has the timeout of a first (the whole workload) | 279; 100% | 399; 99.98% | 405; 99.99% |
+
+This machine carried "twice" the capacity with few refusals in most runs, so the demand bounded that phase's goodput. It was 69% of the best phase's in the last run, in which under 1% of its attempts were refused.
+That run had no violation, 99.8% of its pushed attempts rang, and 99.99% of its hang-ups arrived within 5 s. Its slowest login, probably a deferred wake, took 75 s, against 87 s before.
 
 In three pairs side by side\*, the start at 20 ms alone raised the goodput at twice the capacity from 227, 192 and 264 to 275, 263 and 278.
 
@@ -45,6 +51,18 @@ In three pairs side by side\*, the start at 20 ms alone raised the goodput at tw
 | A foreign delay is adopted after 5 s, whatever the estimate has done | A full uplink's mean backlog rose to 49 ms, against a bound of 40. |
 | Admitted calls have three quarters of the capacity, in place of the work | False priorities then took 77 to 79%, and kept a backlog from draining. |
 
+## Other workloads
+
+These are shortened copies, each run once side by side, before the last three steps. The simulator fell behind in at least one phase of the first three pairs.
+
+| Workload | Figure | Before | After |
+| --- | --- | --- | --- |
+| `overload` | Connected calls a second at 2,000, 4,000 and 8,000 offered | 1,157; 1,152; 1,089 | 1,072; 1,697; 1,498 |
+| `isolation-hot-region` | Ring success of the other regions | 98.2% | 100% |
+| `isolation-slow-group` | Ring success of the other groups; refusals within 2 s | 100%; 69.9% | 100%; 100% |
+
+With all steps but the last, `jittery-uplinks.toml` refused no call. `thin-uplink-storm.toml` refused 12 calls in its storm against 3, and its slowest login took 31 s against 33.
+
 ## The share
 
 I did not build it. Its purpose was to reach these targets and to work at 1,000 portals, and the rate does both now. None of the causes above lies in the choice between a rate and a share, and
@@ -55,4 +73,4 @@ the first hop that knows the bottleneck refuses, and later ones honor that up to
 
 - Nothing tells a caller's portal that the callee's portals are overloaded. On one shared CPU, the large portals can therefore stay behind while the small ones admit calls to their phones.
 - Each lighthouse sends another group about 2 calls a second at the design load, which is below the floor of its gate. Such invites are refused only by the callee's leader.
-- Logins have their share of a full uplink at once, although they could wait while a short overload passes.
+- A waking phone ignores the refusal of an initiation that it has replaced, which it does after 250 ms. Behind a portal that waits 400 ms, it learns of the refusal only from its third or fourth.

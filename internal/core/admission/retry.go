@@ -34,3 +34,11 @@ func (q *RetryQueue) NewRefusal(now clock.Time, serviceInterval time.Duration) w
 	q.endTime = min(earliest.Add(time.Duration(float64(serviceInterval)/retryOverbooking)), now.Add(limit))
 	return wire.Refusal{Reason: wire.ReasonOverload, RetryAfter: q.endTime.Sub(now)}
 }
+
+// getUrgency rises from 0 to 1 with the duration of the present overload, which bounds the longest wait, and sooner with a long queue.
+func (q *RetryQueue) getUrgency(now clock.Time) float64 {
+	if q.endTime == 0 || now.Sub(q.endTime) > timing.AdmissionHold {
+		return 0
+	}
+	return min(max(now.Sub(q.startTime).Seconds()/timing.LoginYieldTime.Seconds(), q.endTime.Sub(now).Seconds()/timing.LoginYieldWait.Seconds()), 1)
+}

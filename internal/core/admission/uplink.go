@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,11 +17,16 @@ const UplinkCostScale = 8
 // uplinkOverbooking shortens the wait of a refused login. A refusal takes nothing of the uplink, and long waits leave it idle at the end of a storm.
 const uplinkOverbooking = 2.5
 
+// minLoginShare of the new work is what logins keep of a full uplink before they have waited.
+const minLoginShare = 0.05
+
 // UplinkGate admits the work that a router sends across its region's uplink.
 //
 // A link has no backlog until its path has overflowed for seconds, in which admitted calls would lose their frames. New work therefore
-// also yields to the queue in the network. That queue may be another flow's, so it refuses neither the logins within their share
-// nor the calls within a callBaseline, and no call at all if refusals do not drain it. See journal/full-uplink.md.
+// also yields to the queue in the network. That queue may be another flow's, so it refuses no call within a callBaseline, and
+// neither calls nor the logins within their share if refusals do not drain it. See journal/full-uplink.md.
+//
+// A login has a minute and a call 2 s, so the logins' share grows with their wait.
 type UplinkGate struct {
 	network node.Network
 	// neighbors holds the routers beyond the uplink. isUsed selects those to which the work goes now.
@@ -84,6 +90,7 @@ func (g *UplinkGate) hasStandingQueue() bool {
 
 // Admit decides on request by the uplink's delays.
 func (g *UplinkGate) Admit(now clock.Time, request Request) (wire.Refusal, bool) {
+	request.BackgroundShare = max(cmp.Or(request.BackgroundShare, defaultBackgroundShare)*g.getLoginUrgency(now), minLoginShare)
 	if request.Priority != wire.PriorityAdmittedCall && !g.admitByQueue(now, request) {
 		request.Cost /= uplinkOverbooking
 		return g.queueLimiter.NewRefusal(now, request), false
@@ -95,6 +102,14 @@ func (g *UplinkGate) Admit(now clock.Time, request Request) (wire.Refusal, bool)
 		g.baseline.recordAdmission()
 	}
 	return wire.Refusal{}, true
+}
+
+// getLoginUrgency returns the part of their share that logins get now. Their refusal does not drain a standing queue.
+func (g *UplinkGate) getLoginUrgency(now clock.Time) float64 {
+	if g.hasStandingQueue() {
+		return 1
+	}
+	return max(g.queueLimiter.retryQueues[wire.PriorityBackground].getUrgency(now), g.backlogLimiter.retryQueues[wire.PriorityBackground].getUrgency(now))
 }
 
 func (g *UplinkGate) admitByQueue(now clock.Time, request Request) bool {

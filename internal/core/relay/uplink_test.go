@@ -23,8 +23,8 @@ func TestCallsGetMostOfAFullUplinkAndLoginsTheirShare(t *testing.T) {
 	spine := healthy
 	var usage [wire.ClassCount]time.Duration
 	var meanDelay time.Duration
-	for elapsed := step; elapsed <= 2*measuredDuration; elapsed += step {
-		if elapsed == measuredDuration {
+	for elapsed := step; elapsed <= timing.LoginYieldTime+measuredDuration; elapsed += step {
+		if elapsed == timing.LoginYieldTime {
 			usage, meanDelay = [wire.ClassCount]time.Duration{}, 0
 		}
 		spine.ReceiveDelay = max(spine.ReceiveDelay-step, 0)

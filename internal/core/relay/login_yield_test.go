@@ -1,0 +1,80 @@
+package relay
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
+)
+
+// bufferedUplink is an uplink whose queue is in the network, so that its links have no backlog. Refused logins return as phones do.
+type bufferedUplink struct {
+	*uplinkLoad
+	random *rand.Rand
+	// callTime is what a call takes of the uplink.
+	callTime, queue time.Duration
+	logins          map[clock.Time][]waitingLogin
+
+	maxQueue, maxLoginWait time.Duration
+	refusedCallCount       int
+}
+
+type waitingLogin struct {
+	startTime clock.Time
+	position  wire.QueuePosition
+}
+
+func (u *bufferedUplink) offerFrame(class wire.Class) (refusal wire.Refusal, isAdmitted bool) {
+	u.network.Peers[spineRouter.ID] = newQueuedPeer(u.queue)
+	up := wire.Up{SpineGroup: spineRouter.Group, Route: make([]byte, 2*wire.TokenSize)}
+	u.relay.HandleFrame(u.now, node.Frame{From: &firstPortal, Class: class, Payload: up.Append(nil, topology.Portal)})
+	sent := u.network.TakeOne(u.t)
+	if sent.To == spineRouter.ID {
+		u.queue += time.Duration(frameCosts.NewRequest(class, up.Priority, 0, 0).Cost * float64(u.callTime))
+		u.maxQueue = max(u.maxQueue, u.queue)
+		return refusal, true
+	}
+	var down wire.Down
+	require.True(u.t, down.Parse(sent.Payload, topology.Portal) && refusal.Parse(down.Payload))
+	return refusal, false
+}
+
+// offerLoad offers 50 calls and 100 logins a second. The logins have a quarter of the cost, which is within their share.
+func (u *bufferedUplink) offerLoad(duration time.Duration, utilization float64) {
+	const step, roundTrip = 10 * time.Millisecond, 150 * time.Millisecond
+	u.callTime = time.Duration(utilization * float64(time.Second) / (50 + 100.0/6))
+	for end := u.now.Add(duration); u.now < end; {
+		u.now, u.queue = u.now.Add(step), max(u.queue-step, 0)
+		if time.Duration(u.now)%(2*step) == 0 {
+			if _, isAdmitted := u.offerFrame(wire.ClassInvite); !isAdmitted {
+				u.refusedCallCount++
+			}
+		}
+		for _, login := range append(u.logins[u.now], waitingLogin{startTime: u.now}) {
+			u.maxLoginWait = max(u.maxLoginWait, u.now.Sub(login.startTime))
+			if refusal, isAdmitted := u.offerFrame(wire.ClassRegister); !isAdmitted {
+				delay := login.position.GetRetryDelay(u.now, refusal.RetryAfter)
+				retryTime := u.now.Add((roundTrip + delay/2 + time.Duration(u.random.Int64N(int64(delay)))).Truncate(step))
+				u.logins[retryTime] = append(u.logins[retryTime], login)
+			}
+		}
+		delete(u.logins, u.now)
+	}
+}
+
+func TestLoginsWithinTheirShareYieldToCallsAtThePeakOfAStorm(t *testing.T) {
+	u := &bufferedUplink{uplinkLoad: newUplinkLoad(t), random: rand.New(rand.NewPCG(1, 2)), logins: map[clock.Time][]waitingLogin{}}
+	u.offerLoad(15*time.Second, 0.9)
+	u.offerLoad(25*time.Second, 1.08)
+	u.offerLoad(40*time.Second, 0.9)
+	require.Less(t, u.maxQueue, 200*time.Millisecond, "the uplink's buffer overflows")
+	require.Zero(t, u.refusedCallCount)
+	require.Less(t, u.maxLoginWait, 45*time.Second)
+	require.Empty(t, u.logins)
+}
