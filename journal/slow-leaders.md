@@ -58,7 +58,18 @@ The transition has its own test: every leader stalls for 3 s, three times. The c
 With all sites, the code from before made 23 of 7,200 calls late, against 16 on the same seeds. **With a site down, a handover gains nothing in so short an episode:** 176 against 209 of 7,200.
 The vote, the new leader's first entry and each later commit all wait for the slow member.
 
-On real processes, the two cases above had 99.0 to 99.4% from 3 s after the trigger. Their healthy periods had the same, because that measure counts a push that was overtaken by its repetition as late.
+The runs on real processes shared their host with tests of idle priority. The cells are ring success from 3 s after the trigger. That measure counts a push that its repetition has overtaken as late, so no control reaches 100%.
+
+| Case | With the trigger | Control |
+| --- | --- | --- |
+| The stalling leader | 99.05; 99.16% | 99.00; 98.95% |
+| The starved leader | 99.43; 99.37; 99.53% | 94.26; 99.45; 99.50% |
+
+I discarded one more pair of the starved leader, with 97.7 and 35.1%. My own tests took its CPUs, and it also failed outside its trigger. The control of 94.26% had one dip, whose cause I did not trace.
+
+Those tests made all CPUs look full, which has two effects. **The rule for the queue is unverified with real idle shares.** With six busy neighbors on the leader's CPU it saw no better host, and 74 and 87% of the calls rang, against 82% before.
+One run of the first version had 99.5% without a handover. A build with fixed idle shares of its followers handed over once, and had 99.4%.
+Every router also batched for 24 ms, which left little of the 2 s. So the case of every level with a site down had only 92.5%, against 84.0% before and 99.0% without stalls.
 
 ## What remains
 
