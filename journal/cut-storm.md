@@ -45,7 +45,24 @@ The phones' delay alone cannot fit every uplink, because a phone does not know t
 | Return a caller whose wake a cut has stopped to its suspension | It would never search, and so never leave a region whose routers alone are cut off. |
 | A portal that delays its notices by kind of phone | It must not know the kind. |
 
+## Other workloads
+
+These are single runs on the same busy machine. The later code also has other changes of admission.
+
+| Workload | Before | After |
+| --- | --- | --- |
+| The quarter with a cut of 10 s: back at 99% after | | 4 s |
+| The quarter with all routers on two CPUs: back at 99% after; ring success within the home during the cut, and after it | 31 s; 99.84%; 94.3% | 1 s; 99.54%; 99.77% |
+| `country-cut.toml`: back at 99% after; within the home | 5 s; 99.97 to 100% | 1 s; 99.99% |
+| `reconnection.toml`: ring success in the 10 s after the repair, and from then on | 95.8%; 100% | 97.0%; 100% |
+| `thin-uplink-storm.toml`: the largest region's worst window | 98.3 to 99.7% | 99.5% |
+
+The earlier figures of `country-cut.toml` and `thin-uplink-storm.toml` are those of the manual. A cut of an hour has run only in virtual time, with three phones.
+
 ## What remains
 
 Logins now wait for spare capacity. In that workload the slowest, which started with the cut, completes about 48 s after the repair. That was 52 s before, and is 36 s with only the phones' backoff, which costs calls.
 Phones of earlier releases still send their hang-ups and wakes at the notice, and so do all phones their hang-ups in a region without a home.
+
+**The run on two CPUs did not stay recovered.** A shortage of CPU time 24 s after the repair overflowed the inbound uplink, which the returning phones kept 90% full. The spines' links then held their rates at about 75% of the capacity
+for the remaining 25 s, and a third of the calls across the border were late. I did not find out why those limits did not grow. The outbound direction was nearly full meanwhile, and its queue is part of their round trip.
