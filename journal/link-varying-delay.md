@@ -19,7 +19,8 @@ Six links carry 5 of 50 Mbit/s when the route becomes 25% longer and loses 15%. 
 | That, with all the changes of the next section but the last two | 100% | 100% | 510 | 1,096 |
 
 The fourth row looked best, and rang 22% of the calls on real processes, probably because the busy host's jitter hid the step. It also failed when one direction grew three times as much as the other.
-The final code rang 99.1 and 98.7% in the first 20 s, on a busy host.
+On a busy host, the final code rang 98.6 to 99.5% in the first 20 s of seven runs, and **56% in an eighth**, which had 48% in the next 20 s.
+I did not trace that run. In others, one long round of a nearly idle link added half the time of an overload for a single loss, so such rounds are the next thing to exclude.
 
 Duplicating repairs behind every such step cost up to 4 points of the frames in a real overload. They are duplicated only if the step exceeds ten times the jitter, and no recent round has shown an overload.
 Behind a buffer of 20 ms a step hid the whole queue, and two of 18 links missed an overload. A step therefore ends in a storm of repairs, once half the time of an overload has passed.
@@ -65,6 +66,8 @@ They include [a fix of the acknowledgments](bugs/reordering-counts-as-loss.md).
 | The same, of 1,100 at 110 a second | 459 | 564 |
 
 55 calls a second no longer cause a refusal, so `TestEveryAttemptOnAFullUplinkRingsOrIsRefused` now offers 58. It also passes at 60 and 63.
+
+On real processes, 800 calls a second with 120 ms of jitter rang 69% in time before the fix of the acknowledgments and 92% after it, with 246 and 0 refusals. That is one run each.
 
 ## Not built
 

@@ -60,6 +60,9 @@ Every fsync of the group takes longer for 40 s. The delays are those of the call
 The runs of both changes allowed 4 MiB of proposals. Raft sent only 2 MiB of them ahead, and more gained nothing, so the two bounds are now one.
 A ring waits for two commits. Each waits for the running fsync and then for its own, so about three fsyncs are the limit of this design.
 
+A later run of the final bound, on a busier host and with other changes of admission, had medians of 1.2 and 2.2 s. It refused 10 calls at 400 ms, too few for the blurred counters to show the reason,
+and 2.7% at 600 ms, for which only the portals' `handshake_overload` was counted.
+
 At 480 calls a second and 600 ms the registry refused nothing either. The routers' two CPUs were then too few for the phones' retransmissions, and 11% of the calls were refused elsewhere.
 
 | Option | Verdict |

@@ -7,4 +7,4 @@
   but it passes the loss of 30%, which needs no queue. [link-varying-delay.md](../link-varying-delay.md#a-longer-route) has the variants.
 - **Cost.** A steep overload is detected up to one round later, and a slight one behind a buffer of 40 ms about a second later.
 - **Tests.** `TestSpareCapacityIsKeptOnALongerRouteWithLoss`, and `TestQueueOfASlightOverloadIsNoLongerRoute` for the other direction.
-- **What remains.** A route whose delay grows slowly, and that loses over 10% meanwhile, still counts as a queue.
+- **What remains.** A route whose delay grows slowly, and that loses over 10% meanwhile, still counts as a queue. One of eight real runs with a sudden change also rang only 56%, which I did not trace.
