@@ -68,8 +68,9 @@ func (p *Phone) completeSuspension() {
 	p.PowerOff()
 }
 
-// cancelDeparture must precede each change of state that abandons or repeats a suspension. A departing phone needs new attachments, as for a wake.
-// It first repeats the unconfirmed detaches, and those attachments become predecessors.
+// cancelDeparture must accompany each change of state that abandons or repeats a suspension. A departing phone needs new attachments, as for a wake.
+// It first repeats the unconfirmed detaches, and those attachments become predecessors. A restartRequest must precede it, or the request
+// would leave at the first handshake response, and the second attachment would need another.
 func (p *Phone) cancelDeparture(now clock.Time, region topology.GroupID) {
 	if !p.isDeparting() {
 		return
@@ -94,8 +95,8 @@ func (p *Phone) cancelDeparture(now clock.Time, region topology.GroupID) {
 // and suspends again.
 func (p *Phone) submitAcknowledgments(now clock.Time) {
 	if p.isDeparting() {
-		p.cancelDeparture(now, p.visit.region)
 		p.registration.restartRequest(now)
+		p.cancelDeparture(now, p.visit.region)
 	}
 	p.calls.advanceInbox(now)
 }

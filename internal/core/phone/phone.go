@@ -129,14 +129,15 @@ func (p *Phone) Login(now clock.Time, region topology.GroupID, takeover bool) er
 }
 
 func (p *Phone) startLogin(now clock.Time, region topology.GroupID, takeover bool) {
-	p.cancelDeparture(now, region)
 	wasAttached := p.registration.state != StateOffline && p.visit.region == region
 	p.registration.refusalCount = 0
 	p.registration.expediteWake(now)
 	p.registration.state, p.registration.login = StateLoggingIn, login{startTime: now, takeover: takeover, followsOtherDevice: takeover && p.config.isSuperseded}
 	p.logoutDeadline = 0
 	p.registration.restartRequest(now)
-	if !wasAttached {
+	if p.isDeparting() {
+		p.cancelDeparture(now, region)
+	} else if !wasAttached {
 		p.visit.start(now, region)
 	}
 }

@@ -64,10 +64,10 @@ func (p *Phone) SetSubscription(now clock.Time, subscription push.Subscription) 
 	if err := p.sealSubscription(&subscription, digest); err != nil {
 		return err
 	}
-	p.cancelDeparture(now, p.visit.region)
 	if g.request != nil || g.state == StateRegistered || g.state == StateSuspending {
 		g.restartRequest(now)
 	}
+	p.cancelDeparture(now, p.visit.region)
 	return nil
 }
 

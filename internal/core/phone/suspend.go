@@ -135,8 +135,8 @@ func (g *registration) handleSuspensionReply(now clock.Time, reply *signaling.De
 
 // abandonSuspension registers again, because the lighthouses may treat the present version as suspended.
 func (g *registration) abandonSuspension(now clock.Time) {
-	g.phone.cancelDeparture(now, g.phone.visit.region)
 	g.state = StateLoggingIn
 	g.login = login{startTime: now, isCommitted: true}
 	g.restartRequest(now)
+	g.phone.cancelDeparture(now, g.phone.visit.region)
 }

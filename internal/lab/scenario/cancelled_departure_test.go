@@ -74,3 +74,25 @@ func TestAcknowledgmentDuringADeparturePrecedesTheSuspension(t *testing.T) {
 		})
 	}
 }
+
+// A second registration and its fence would keep frames on the link for over traceLifetime after the call.
+func TestInterruptedDepartureRegistersOnce(t *testing.T) {
+	t.Parallel()
+	for name, interrupt := range map[string]func(alice, bob *simnet.Phone){
+		"push":  func(alice, bob *simnet.Phone) { alice.Call(bob) },
+		"login": func(_, bob *simnet.Phone) { bob.LoginWithoutTakeover() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network, alice, bob := startSixPortalPair(t, 1700*time.Millisecond, 0)
+			network.Run(traceLifetime)
+			waitForDeparture(t, network, bob)
+			version := bob.Version
+			bob.PushDelay = 0
+			interrupt(alice, bob)
+			network.Run(2 * traceLifetime)
+			require.True(t, bob.HasTwoBoundPortals())
+			require.Equal(t, version+1, bob.Version)
+		})
+	}
+}
