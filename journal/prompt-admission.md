@@ -62,6 +62,7 @@ These are shortened copies, each run once side by side, before the last three st
 | `isolation-slow-group` | Ring success of the other groups; refusals within 2 s | 100%; 69.9% | 100%; 100% |
 
 With all steps but the last, `jittery-uplinks.toml` refused no call. `thin-uplink-storm.toml` refused 12 calls in its storm against 3, and its slowest login took 31 s against 33.
+Once [logins yielded first](bugs/logins-overflowed-the-uplink.md), it refused no call, and that login still took 31 s.
 
 ## The share
 
