@@ -196,6 +196,7 @@ func (d *Distributor) announceState(now clock.Time, n *neighbor) (isWaiting bool
 	own := state{
 		InstalledVersion: d.view.Version, Round: d.getCompletedRound(),
 		CommittedListVersion: d.getAnnouncedListCommit(), IsListCommitted: d.isHeldListCommitted(), ListDigest: d.listCommit.heldDigest,
+		Abstention: d.listCommit.abstention,
 	}
 	isWaiting = !n.hasReported || own.InstalledVersion != n.reported.InstalledVersion || own.Round != n.reported.Round ||
 		own.Round > 0 && own.Round < finalRound || d.IsListUncommitted() && (d.reportsLocalCommit(n) || d.reportsGlobalCommit(n))

@@ -21,7 +21,16 @@ type listCommit struct {
 	everywhere uint64
 	// withinReach has been committed by every group of the homes to which the router has links.
 	withinReach uint64
+	abstention  abstention
 }
+
+// abstention names the reports that a router cannot make for its held list, only because it lacks links. It has verified all that it can.
+type abstention uint8
+
+const (
+	abstainsWithinReach abstention = 1 << iota
+	abstainsEverywhere
+)
 
 // GetHeldList returns the version and the digest of this router's revocation list, or zeros.
 func (d *Distributor) GetHeldList() (uint64, document.Digest) {
@@ -82,12 +91,16 @@ func (d *Distributor) reportsGlobalCommit(n *neighbor) bool {
 
 // confirmation counts the routers that speak for one lighthouse group, or for all groups that they reach.
 type confirmation struct {
-	connectedCount int
+	routerCount, connectedCount int
+	// hasAbstention is set if a router with the held list cannot report.
+	hasAbstention bool
 	// committedCount routers report the commit of the held list, and holderCount have stored that list.
 	committedCount, holderCount int
 }
 
-func (c confirmation) addRouter(isConnected, hasList, isCommitted bool) confirmation {
+func (c confirmation) addRouter(isConnected, hasList, isCommitted, abstains bool) confirmation {
+	c.routerCount++
+	c.hasAbstention = c.hasAbstention || hasList && abstains && !isCommitted
 	if isConnected {
 		c.connectedCount++
 	}
@@ -105,12 +118,23 @@ func (c confirmation) isConfirmedByGroup() bool {
 	return c.committedCount > 0 && c.holderCount >= minWitnessCount
 }
 
-// isConfirmedByNeighbors takes the report of one router only if no other is connected.
+// isGroupOutOfReach holds if too few members are connected, or if two have stored the list and the leader may be one that is not.
+func (c confirmation) isGroupOutOfReach() bool {
+	return c.connectedCount < minWitnessCount || c.connectedCount < c.routerCount && c.holderCount >= minWitnessCount
+}
+
+// isConfirmedByNeighbors takes the report of one router only if no other is connected, or the only other one abstains. Several
+// abstentions suggest that a group is cut off, and so that the one report is false.
 func (c confirmation) isConfirmedByNeighbors() bool {
-	return c.committedCount > 0 && c.committedCount >= min(c.connectedCount, minWitnessCount)
+	witnessCount := c.connectedCount
+	if c.hasAbstention {
+		witnessCount--
+	}
+	return c.committedCount > 0 && c.committedCount >= min(witnessCount, minWitnessCount)
 }
 
 func (d *Distributor) updateListCommit() {
+	d.listCommit.abstention = 0
 	if d.isHeldListCommitted() {
 		return
 	}
@@ -121,7 +145,7 @@ func (d *Distributor) updateListCommit() {
 	self, commit, heldVersion := &d.view.Self, &d.listCommit, d.documents[topology.KindRevocations].Version
 	confirmations, isReachable := map[source]confirmation{}, map[topology.Home]bool{self.Home: self.Level >= topology.Spine}
 	if d.enforcer != nil {
-		confirmations[source{self.Home, self.Group}] = confirmation{}.addRouter(true, true, d.enforcer.GetCommittedListVersion() == heldVersion)
+		confirmations[source{self.Home, self.Group}] = confirmation{}.addRouter(true, true, d.enforcer.GetCommittedListVersion() == heldVersion, false)
 	}
 	var global confirmation
 	for _, n := range d.neighbors {
@@ -130,21 +154,28 @@ func (d *Distributor) updateListCommit() {
 			key.group = n.router.Group
 		}
 		if d.reportsLocalCommit(n) {
-			confirmations[key] = confirmations[key].addRouter(n.isConnected, hasSameList, n.reported.CommittedListVersion == heldVersion)
+			abstains := n.reported.Abstention&abstainsWithinReach != 0
+			confirmations[key] = confirmations[key].addRouter(n.isConnected, hasSameList, n.reported.CommittedListVersion == heldVersion, abstains)
 			isReachable[key.home], commit.newest = isReachable[key.home] || n.isConnected, max(commit.newest, n.reported.CommittedListVersion)
 		}
 		if d.reportsGlobalCommit(n) {
-			global = global.addRouter(n.isConnected, hasSameList, n.reported.IsListCommitted)
+			global = global.addRouter(n.isConnected, hasSameList, n.reported.IsListCommitted, n.reported.Abstention&abstainsEverywhere != 0)
 		}
 	}
 	if global.isConfirmedByNeighbors() {
 		commit.everywhere = heldVersion
 	}
 	var all, reachable []uint64
+	commit.abstention = abstainsWithinReach | abstainsEverywhere
+	if global.connectedCount > 0 {
+		commit.abstention &^= abstainsEverywhere
+	}
 	for key, reports := range confirmations {
 		var version uint64
 		if key.group != 0 && reports.isConfirmedByGroup() || key.group == 0 && reports.isConfirmedByNeighbors() {
 			version = heldVersion
+		} else if key.group != 0 && !reports.isGroupOutOfReach() || key.group == 0 && reports.connectedCount > 0 {
+			commit.abstention = 0 // The router still expects this confirmation.
 		}
 		all = append(all, version)
 		if isReachable[key.home] {

@@ -16,6 +16,9 @@ const marker = 0x71
 // listDigestOptionType is that of the optional field which holds state.ListDigest.
 const listDigestOptionType = codec.OptionBit | 0x12
 
+// abstentionOptionType is that of the optional field which holds state.Abstention.
+const abstentionOptionType = codec.OptionBit | 0x13
+
 type messageType uint8
 
 const (
@@ -40,6 +43,7 @@ type state struct {
 	CommittedListVersion uint64
 	IsListCommitted      bool
 	ListDigest           document.Digest
+	Abstention           abstention
 	Documents            [topology.DocumentKindCount]struct {
 		Version uint64
 		// IsOffered permits the receiver to request the document.
@@ -98,6 +102,9 @@ func (m *message) encode() []byte {
 	if m.State.ListDigest != (document.Digest{}) {
 		options = codec.AppendOption(nil, listDigestOptionType, m.State.ListDigest[:])
 	}
+	if m.State.Abstention != 0 {
+		options = codec.AppendOption(options, abstentionOptionType, []byte{byte(m.State.Abstention)})
+	}
 	return codec.Append(append(options, marker), func(c *codec.Codec) { m.transcode(c) })
 }
 
@@ -105,6 +112,9 @@ func (m *message) encode() []byte {
 func (m *message) parse(payload []byte) bool {
 	if value, _ := codec.FindOption(payload, listDigestOptionType); len(value) == len(m.State.ListDigest) {
 		m.State.ListDigest = document.Digest(value)
+	}
+	if value, _ := codec.FindOption(payload, abstentionOptionType); len(value) == 1 {
+		m.State.Abstention = abstention(value[0])
 	}
 	return codec.Parse(codec.SkipOptions(payload)[1:], func(c *codec.Codec) { m.transcode(c) })
 }

@@ -40,7 +40,9 @@ type network struct {
 	// checkInvariants runs after every tick.
 	checkInvariants func()
 	// isCut separates homeRegion, with its home, from all other routers.
-	isCut     bool
+	isCut bool
+	// downLinks holds the pairs of routers that have no connection, in either order.
+	downLinks map[[2]*router]bool
 	sentBytes map[[2]*router]int
 }
 
@@ -230,7 +232,8 @@ func (r *router) Advance(clock.Time) (clock.Time, error) { return clock.Never, n
 
 func (r *router) GetPeer(id topology.RouterID) node.Peer {
 	other := r.network.routers[id-1]
-	return node.Peer{Connected: r.isReachable() && other.isReachable() && (!r.network.isCut || r.isInHomeRegion() == other.isInHomeRegion()), SendDelay: r.sendDelay}
+	isDown := r.network.downLinks[[2]*router{r, other}] || r.network.downLinks[[2]*router{other, r}]
+	return node.Peer{Connected: !isDown && r.isReachable() && other.isReachable() && (!r.network.isCut || r.isInHomeRegion() == other.isInHomeRegion()), SendDelay: r.sendDelay}
 }
 
 func (r *router) Send(id topology.RouterID, _ wire.Class, _ clock.Time, payload []byte) bool {
