@@ -52,10 +52,14 @@ func (p *Profile) readKnownDirectory() (known knownDirectory, err error) {
 	}
 	if known.cache == nil {
 		known.directory = &topology.Directory{Authorities: bootstrap.Authorities, Regions: known.listBootstrapRegions()}
+		known.applyRevocations()
 	}
 	if oldestVersion := known.getOldestVersion(); known.directory.Version < oldestVersion {
 		known.removeKeys()
-		known.directory.Version, known.directory.Authorities = oldestVersion, bootstrap.Authorities
+		known.directory.Version = oldestVersion
+	}
+	if !known.isComplete() {
+		known.directory.Authorities = bootstrap.Authorities
 	}
 	return known, nil
 }
@@ -99,13 +103,24 @@ func (k *knownDirectory) isComplete() bool { return len(k.directory.Slots) > 0 }
 
 func (k *knownDirectory) setCache(cache *topology.DirectoryCache) {
 	k.cache = cache
-	k.directory = cache.MergeBootstrap(k.bootstrap, k.listUsableEarlierFiles()...)
+	k.directory = cache.MergeBootstrap(k.getUsableBootstrap(), k.listUsableEarlierFiles()...)
 	k.applyRevocations()
 }
 
 // applyRevocations changes k.directory, which must not be shared yet.
 func (k *knownDirectory) applyRevocations() {
-	k.directory.ApplyRevocations(k.listRevocations())
+	revocations := k.listRevocations()
+	if k.cache != nil && k.cache.Directory.Version < revocations.OldestVersion {
+		k.directory.Regions = k.listBootstrapRegions() // The directory may list a revoked portal that revocations lacks.
+	}
+	k.directory.ApplyRevocations(revocations)
+	if oldestVersion := revocations.GetOldestVersion(k.home); k.directory.Version < oldestVersion {
+		if k.bootstrap.Version > k.directory.Version {
+			k.directory.Authorities = k.bootstrap.Authorities
+		}
+		k.removeKeys()
+		k.directory.Version = oldestVersion
+	}
 	if k.isComplete() {
 		k.directory.FallbackVersion = k.getFallbackVersion()
 	}
@@ -120,6 +135,15 @@ func (k *knownDirectory) listUsableEarlierFiles() []*topology.Bootstrap {
 	return slices.DeleteFunc(slices.Clone(k.earlierFiles), func(file *topology.Bootstrap) bool { return file.Version < oldestVersion })
 }
 
+// getUsableBootstrap omits the portals of the current file if it is from before a revocation, and an earlier installation is not.
+func (k *knownDirectory) getUsableBootstrap() *topology.Bootstrap {
+	bootstrap := *k.bootstrap
+	if bootstrap.Version < k.listRevocations().OldestVersion && len(k.listUsableEarlierFiles()) > 0 {
+		bootstrap.Regions = nil
+	}
+	return &bootstrap
+}
+
 // removeKeys makes a phone download the directory before it registers. It still avoids the revoked portals of its links.
 func (k *knownDirectory) removeKeys() {
 	k.directory = &topology.Directory{
@@ -128,22 +152,19 @@ func (k *knownDirectory) removeKeys() {
 }
 
 func (k *knownDirectory) listBootstrapRegions() []topology.Region {
-	return k.listRevocations().FilterPortals(k.bootstrap.MergeRegions(k.listUsableEarlierFiles()...))
+	return k.listRevocations().FilterPortals(k.getUsableBootstrap().MergeRegions(k.listUsableEarlierFiles()...))
 }
 
-// setBootstrap adopts the portals and revocations of bootstrap and earlierFiles, and not their authorities.
+// setBootstrap adopts the portals and revocations of bootstrap and earlierFiles. It adopts the authorities only if a revocation ends the directory.
 func (k *knownDirectory) setBootstrap(bootstrap *topology.Bootstrap, earlierFiles []*topology.Bootstrap) {
 	k.bootstrap, k.earlierFiles = bootstrap, earlierFiles
 	directory := *k.directory
 	directory.Regions = k.listBootstrapRegions()
 	if k.cache != nil {
-		directory.Regions = k.cache.MergeBootstrap(bootstrap, k.listUsableEarlierFiles()...).Regions
+		directory.Regions = k.cache.MergeBootstrap(k.getUsableBootstrap(), k.listUsableEarlierFiles()...).Regions
 	}
 	k.directory = &directory
 	k.applyRevocations()
-	if !k.isComplete() {
-		directory.Version = max(directory.Version, k.listRevocations().GetOldestVersion(k.home))
-	}
 }
 
 // isBootstrapAhead reports whether a bootstrap file may lead to portals of region that the phone does not know.
@@ -164,7 +185,7 @@ type bootstrapFile struct {
 }
 
 // InstallBootstrap is [Profile.InstallBootstrap] with immediate effect on the portals, in any state. A phone that no portal answers tries
-// those of the file at once.
+// those of the file at once. If the file revokes keys that the phone uses, its calls end, and it logs in again with a newer directory.
 func (p *Phone) InstallBootstrap(contents []byte) error {
 	return p.changeBootstrap(func() error { return p.store.writer.installBootstrap(contents) })
 }
@@ -200,14 +221,35 @@ func (p *Phone) adoptBootstrap(now clock.Time, signed []byte, earlierFiles []*to
 	if err != nil || reflect.DeepEqual(bootstrap, p.store.bootstrap) && reflect.DeepEqual(earlierFiles, p.store.earlierFiles) {
 		return // Another network's file takes effect at the next Start.
 	}
+	wasComplete := p.store.isComplete()
 	p.store.setBootstrap(bootstrap, earlierFiles)
+	isRevoked := wasComplete && !p.store.isComplete()
+	if isRevoked {
+		p.leaveRevokedRouters(now)
+	}
 	p.host.SetDirectory(p.getPermittedDirectory())
 	p.bootstrapFile.isPreferred = p.getState() != lifecycle.StateOnline
-	if p.sockets != nil && p.cancelSearch != nil && !p.isSearchOptional {
+	if p.sockets != nil && (isRevoked || p.cancelSearch != nil && !p.isSearchOptional) {
 		p.failedRouteCount, p.searchDelay = 0, 0
 		p.startSearch(false)
 	}
 	p.core.Advance(now)
+}
+
+// leaveRevokedRouters ends the registration and the calls, whose keys a revocation has ended. The caller must start a search.
+func (p *Phone) leaveRevokedRouters(now clock.Time) {
+	p.retiredRegion = nil
+	if p.sockets == nil {
+		return
+	}
+	p.core.LeavePortals()
+	switch {
+	case p.getState() != lifecycle.StateLoggingOut:
+		p.lifecycle.RestartLogin(now)
+	case !p.lifecycle.NeedsRegion():
+		p.lifecycle.GoOffline(now, ErrNotOnline)
+	}
+	p.route.Region, p.isRouteProvisional = 0, false
 }
 
 // listPreferredPortals returns the value of transport.Query.PreferredPortals.
@@ -273,8 +315,8 @@ func (s *store) saveCache(cache *topology.DirectoryCache) {
 
 // confirmDirectory must follow each registration, after which the phone accepts no older directory.
 func (p *Phone) confirmDirectory() {
-	if p.store.fallback.Version != 0 && p.store.isComplete() {
-		p.store.fallback.Version = 0
+	if fallback := &p.store.fallback; (fallback.Version != 0 || fallback.RegisteredVersion != 0) && p.store.isComplete() {
+		fallback.Version, fallback.RegisteredVersion = 0, 0
 		p.store.saveCache(p.store.cache)
 		p.host.SetDirectory(p.getPermittedDirectory())
 	}
@@ -303,7 +345,11 @@ func (k *knownDirectory) updateFallback(next *topology.Directory) {
 	case next.Version >= fallback.NewestVersion:
 		fallback.NewestVersion, fallback.Revocations = 0, topology.Revocations{}
 	}
-	if k.fallback.Version == 0 && next.Version > k.directory.Version && (!k.isComplete() || phone.ReplacesKeys(k.cache.Directory, next, k.home)) {
-		k.fallback.Version = k.directory.Version
+	if k.fallback.Version != 0 || next.Version <= k.directory.Version {
+		return
+	}
+	k.fallback.RegisteredVersion = cmp.Or(k.fallback.RegisteredVersion, k.directory.Version)
+	if !k.isComplete() || phone.ReplacesKeys(k.cache.Directory, next, k.home) {
+		k.fallback.Version, k.fallback.RegisteredVersion = k.fallback.RegisteredVersion, 0
 	}
 }

@@ -47,12 +47,19 @@ func encodeBootstrapRecord(contents, record []byte) ([]byte, error) {
 // parseEarlierBootstraps skips what is damaged.
 func parseEarlierBootstraps(record []byte) (files []*topology.Bootstrap) {
 	blocks, _ := textfile.DecodeBlocks(record)
+	var recoveries []topology.Recovery
 	for _, block := range blocks {
-		if block.Type != earlierBootstrapBlockType {
+		file, err := topology.ParseBootstrap(block.Bytes)
+		if err != nil {
 			continue
 		}
-		if earlier, err := topology.ParseBootstrap(block.Bytes); err == nil {
-			files = append(files, earlier)
+		if recoveries = append(recoveries, file.Recovery); block.Type == earlierBootstrapBlockType {
+			files = append(files, file)
+		}
+	}
+	for _, file := range files {
+		for _, recovery := range recoveries {
+			file.ApplyRecovery(recovery)
 		}
 	}
 	return files

@@ -146,7 +146,7 @@ func TestRevocationsOutlastTheReturnToAnOlderDirectory(t *testing.T) {
 	require.Len(t, openRegionalProfile(t, profile).directory.Homes, 2)
 }
 
-func TestRegistrationAndUnchangedKeysEndTheAcceptanceOfOlderDirectories(t *testing.T) {
+func TestRegistrationEndsTheAcceptanceOfOlderDirectories(t *testing.T) {
 	profile, network := copyFixture(t), newRevokingAuthority(t)
 	network.installBootstrap(profile)
 	network.serveDirectory(profile)
@@ -158,7 +158,7 @@ func TestRegistrationAndUnchangedKeysEndTheAcceptanceOfOlderDirectories(t *testi
 	for range 2 {
 		network.directory.Lighthouses[0].Generation++
 		network.serveDirectory(profile)
-		require.EqualValues(t, 3, openTestStore(t, profile).directory.FallbackVersion)
+		require.EqualValues(t, 2, openTestStore(t, profile).directory.FallbackVersion)
 	}
 }
 
@@ -172,6 +172,7 @@ func TestNoSourceOfPortalsKeepsARevokedOne(t *testing.T) {
 		"earlier file":             {revokePortal(2), false, []topology.RouterID{1, 3}},
 		"stored directory":         {revokePortal(2), true, []topology.RouterID{1, 3}},
 		"unknown scope":            {topology.Revocations{OldestVersion: 2}, false, []topology.RouterID{3}},
+		"directory, unknown scope": {topology.Revocations{OldestVersion: 2}, true, []topology.RouterID{3}},
 		"file of an older release": {topology.Revocations{}, false, []topology.RouterID{3}},
 	} {
 		profile, network := copyFixture(t), newRevokingAuthority(t)

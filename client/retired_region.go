@@ -29,9 +29,14 @@ func (p *Phone) retainRegion(now clock.Time, previous *topology.Region) {
 // findUsableRegion is findRegion for Options.Region, and includes the retired one.
 func (p *Phone) findUsableRegion() (*topology.Region, error) {
 	if p.isRegionRetained() {
-		return &p.retiredRegion.Region, nil
+		return p.getRetainedRegion(), nil
 	}
 	return p.findRegion(p.options.Region)
+}
+
+// getRetainedRegion returns the retired region without its revoked portals.
+func (p *Phone) getRetainedRegion() *topology.Region {
+	return &p.store.listRevocations().FilterPortals([]topology.Region{p.retiredRegion.Region})[0]
 }
 
 // isRegionRetained turns false if the user chooses another region, or the directory lists its name or ID again.

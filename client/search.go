@@ -112,7 +112,7 @@ func (p *Phone) findRegion(name string) (*topology.Region, error) {
 func (p *Phone) getPermittedDirectory() *topology.Directory {
 	directory := *p.store.directory
 	if p.isRegionRetained() {
-		directory.Regions = append(slices.Clone(directory.Regions), p.retiredRegion.Region)
+		directory.Regions = append(slices.Clone(directory.Regions), *p.getRetainedRegion())
 	}
 	p.unlisted.replacePortals(&directory)
 	if p.options.SpineGroup != 0 {

@@ -17,7 +17,7 @@ A seized region looks the same to the phone: all its portals serve an older dire
 
 ## Why it is safe
 
-The phone merges the revocations of its directory and of all its bootstrap files, and stores those of a directory from which it has returned. So no later input removes one.
+The phone merges the revocations of its directory and of all its bootstrap files, and stores those of a directory from which it has returned. So no later input removes one. The file of a [lost publication](bugs/lost-publication-locked-its-holder-out.md) is the one exception: its versions are lowered to the first after the recovery.
 It verifies an older directory with the authorities that it trusts now.
 
 Whatever the authority cannot attribute counts for all members: a revoked router that has left the topology, an overflow of the list of portals, the history before the first publication of this release,
@@ -29,4 +29,4 @@ A portal link has no revocations, so it keeps its period of 24 hours.
 
 Two seized portals that are not revoked yet can return a phone to routinely replaced keys between its download and its registration. They could have withheld the directory anyway.
 A new regional member accepts a directory whose keys were routinely replaced up to 31 days before its file was signed.
-A portal that was revoked after its removal is not named, so a phone still probes it if its stored directory or its current file lists it.
+A portal that release 8bd45e4d revoked is not named, so a phone without the directory key still probes it if its only file lists it.

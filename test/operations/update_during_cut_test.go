@@ -34,6 +34,15 @@ func (n *cutNetwork) fetchDirectoryAcrossCut(profile *client.Profile, region str
 	require.Error(n.t, <-result)
 }
 
+// requirePromptLogin allows many times the duration of a login, which is far less than the tests' usual timeout.
+func (n *cutNetwork) requirePromptLogin(profile *client.Profile) localphonetest.Member {
+	ctx, cancel := context.WithTimeout(n.t.Context(), 10*time.Second)
+	defer cancel()
+	phone := localphonetest.StartPhone(n.t, profile, client.Options{Region: n.home})
+	require.NoError(n.t, phone.Resume(ctx), "the member is locked out")
+	return localphonetest.Member{Phone: phone, Profile: profile}
+}
+
 func (n *cutNetwork) readAuthorities() []ed25519.PublicKey {
 	signer, err := n.ReadAuthority()
 	require.NoError(n.t, err)
@@ -62,6 +71,7 @@ func TestNoPhoneThatKnowsOfARevocationLogsInAtTheRevokedHome(t *testing.T) {
 		require.NoError(t, member.Close())
 		profiles[name] = member.Profile
 	}
+	running := n.logIn("running", n.home, n.home)
 	n.cutRegion()
 	for _, router := range slices.Concat(n.listHomeRouters(topology.Spine), n.listHomeRouters(topology.Lighthouse)) {
 		n.runAuthority("revoke-router", router.Name)
@@ -77,7 +87,14 @@ func TestNoPhoneThatKnowsOfARevocationLogsInAtTheRevokedHome(t *testing.T) {
 		phone := localphonetest.StartPhone(t, profiles[name], client.Options{Region: n.home})
 		go func() { results <- phone.Resume(ctx) }()
 	}
-	n.logInProfile(profiles["uninformed"], n.home) // The revoked routers still serve.
+	uninformed := n.logInProfile(profiles["uninformed"], n.home)
+	n.requireCalls(uninformed, running) // The revoked routers still serve.
+	require.NoError(t, running.Phone.InstallBootstrap(readFile(t, n.Path, authority.BootstrapFile)))
+	status, _ := running.GetStatus()
+	require.Equal(t, client.StateLoggingIn, status.State)
+	callContext, cancelCall := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancelCall()
+	require.Error(t, completeCall(callContext, uninformed, running), "a running phone has taken a call through the revoked home")
 	for range cap(results) {
 		require.ErrorIs(t, <-results, context.DeadlineExceeded, "a phone has logged in at the revoked home")
 	}
@@ -108,7 +125,7 @@ func TestUpdateInTheCoreLocksNoTravelerOutOfAHomeThatIsCutOff(t *testing.T) {
 			n.runAuthority("rotate-keys", "add", getGroup(n))
 			n.updateOutside()
 			n.fetchDirectoryAcrossCut(traveler.Profile, abroad, 2)
-			n.requireCalls(resident, n.logInProfile(traveler.Profile, n.home))
+			n.requireCalls(resident, n.requirePromptLogin(traveler.Profile))
 		})
 	}
 }
@@ -127,5 +144,21 @@ func TestCurrentBootstrapFileLocksNoMemberOutOfAHomeThatIsCutOff(t *testing.T) {
 		})
 	}
 	require.NoError(t, member.Profile.InstallBootstrap(readFile(t, n.Path, authority.BootstrapFile)))
-	n.requireCalls(n.logInProfile(member.Profile, n.home), n.logIn("newcomer", n.home, n.home))
+	n.requireCalls(n.requirePromptLogin(member.Profile), n.logIn("newcomer", n.home, n.home))
+}
+
+func TestRunningPhoneReturnsAfterTheFileOfARevocation(t *testing.T) {
+	clustertest.SkipIfShort(t)
+	t.Parallel()
+	n := startCutNetwork(t)
+	member := n.logIn("member", n.home, n.home)
+	revoked := n.listHomeRouters(topology.Spine)[0]
+	n.runAuthority("revoke-router", revoked.Name)
+	n.Kill(revoked)
+	n.publishUpdate()
+	require.NoError(t, member.Phone.InstallBootstrap(readFile(t, n.Path, authority.BootstrapFile)))
+	status, _ := member.GetStatus()
+	require.Equal(t, client.StateLoggingIn, status.State)
+	n.submitUpdate(n.outside[0])
+	n.waitUntilCallConnects(n.logIn("caller", n.home, n.home), member)
 }

@@ -79,6 +79,8 @@ type state struct {
 	// Network is the last published version, or nil.
 	Network     *topologyfile.Network
 	PublishTime time.Time
+	// Recovery is topology.Bootstrap.Recovery.
+	Recovery topology.Recovery `json:",omitzero"`
 	// RecentDirectories holds the directories after the oldest one that any new phone accepts, oldest first.
 	RecentDirectories []directoryPublication `json:",omitempty"`
 	// FirstBundleTimes holds the time of the publication that wrote each router's first bundle.
@@ -239,6 +241,7 @@ func (a *Authority) RevokeRouter(name string, now time.Time) (group string, err 
 	}
 	a.state.RevokedRouterKeys = append(a.state.RevokedRouterKeys, key)
 	a.addRevokedPortals(a.findPortalDigest(name))
+	a.revokeFormerPortal(name)
 	a.state.Routers[name] = nil
 	delete(a.state.AbsentRouterKeys, name)
 	delete(a.state.AbsentPortalDigests, name)

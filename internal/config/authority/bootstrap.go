@@ -46,6 +46,7 @@ func (a *Authority) IssueBootstrap(portalNames, regionNames []string) (contents 
 	}
 	bootstrap := cache.Directory.NewBootstrap(portals)
 	bootstrap.OldestVersion, bootstrap.OldestRegionalVersion = network.OldestDirectoryVersion, network.OldestRegionalVersion
+	bootstrap.Recovery = a.state.Recovery
 	contents, err = a.getSigner().SignBootstrap(bootstrap)
 	return contents, listedNames, err
 }

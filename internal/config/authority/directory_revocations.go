@@ -10,7 +10,7 @@ import (
 
 // assignDirectoryRevocations adds the revocations of network to those of the last publication. It must follow assignGroupKeys.
 // A revocation whose scope is unknown concerns all members.
-func (a *Authority) assignDirectoryRevocations(network *topologyfile.Network) {
+func (a *Authority) assignDirectoryRevocations(network *topologyfile.Network, spec *topologyfile.Spec) {
 	previous := a.getPublishedNetwork()
 	revocations := previous.DirectoryRevocations
 	// An earlier release has recorded none, so any of its directories may have followed a revocation.
@@ -54,7 +54,10 @@ func (a *Authority) assignDirectoryRevocations(network *topologyfile.Network) {
 	}
 	for _, id := range previous.ListHomes() {
 		old, next := previous.GetHome(id), network.GetHome(id)
-		if old.Slots != nil && (next.Slots == nil || next.TURNSecret.Generation != old.TURNSecret.Generation || next.PushSecret.Generation != old.PushSecret.Generation) {
+		// The removal of the last TURN server or push gateway also raises a generation, but only the operator's own change is a revocation.
+		revokesTURNSecret := next.TURNSecret.Generation != old.TURNSecret.Generation && spec.GetHome(network.GetHomeRegion(id)).TURNSecretGeneration > old.TURNSecret.Generation
+		revokesPushSecret := next.PushSecret.Generation != old.PushSecret.Generation && next.Push != nil
+		if old.Slots != nil && (next.Slots == nil || revokesTURNSecret || revokesPushSecret) {
 			revokeHome(id)
 		}
 	}
@@ -65,6 +68,44 @@ func (a *Authority) assignDirectoryRevocations(network *topologyfile.Network) {
 		revocations.OldestVersion = network.Version
 	}
 	network.DirectoryRevocations = revocations
+}
+
+// revokeFormerPortal makes the next publication name the listed portal with name, if that has left the topology. Older files still list it.
+func (a *Authority) revokeFormerPortal(name string) {
+	network, request := a.getPublishedNetwork(), a.state.Routers[name]
+	isFormerPortal := slices.ContainsFunc(network.FormerNodes, func(node topologyfile.Node) bool {
+		return node.Name == name && node.Level == topology.Portal && !node.Spec.IsUnlisted()
+	})
+	if isFormerPortal && request != nil {
+		revoked := topology.Revocations{Portals: []topology.PortalKeyDigest{topology.HashPortalKey(request.StaticKey)}}
+		network.DirectoryRevocations = network.DirectoryRevocations.Merge(revoked)
+	}
+}
+
+// recoverStaticKeys gives the recovered portals the keys by which a revocation names them. No view has those.
+func (a *Authority) recoverStaticKeys(previous *topologyfile.Network, bundles []InstalledBundle, sourceVersions topologyfile.SourceVersions) {
+	type portalVersion struct {
+		id      topology.RouterID
+		version uint64
+	}
+	keys := map[portalVersion][32]byte{}
+	for _, installed := range bundles {
+		if installed.directory == nil || previous.Includes(installed.view) {
+			continue
+		}
+		for _, region := range a.decryptDirectory(installed.directory, bundles).Regions {
+			for _, portal := range region.Portals {
+				keys[portalVersion{portal.ID, installed.view.Version}] = portal.PublicKey
+			}
+		}
+	}
+	for index := range a.state.Network.Nodes {
+		node := &a.state.Network.Nodes[index]
+		if old := previous.FindNode(node.Name); old != nil && old.PublicKey == node.PublicKey {
+			node.StaticKey = old.StaticKey
+		}
+		node.StaticKey = cmp.Or(node.StaticKey, keys[portalVersion{node.ID, sourceVersions[node.Name]}])
+	}
 }
 
 func findNodeByKeyDigest(network *topologyfile.Network, digest topology.RouterKeyDigest) *topologyfile.Node {

@@ -48,7 +48,7 @@ func (h *history) readRevocations() topology.Revocations {
 	for _, contents := range [][]byte{h.readFile(authority.BootstrapFile), issued} {
 		bootstrap, err := pki.ParseBootstrap(contents)
 		require.NoError(h.t, err)
-		require.Equal(h.t, cache.Directory.Revocations, bootstrap.Revocations)
+		require.Equal(h.t, cache.Directory.ListRevocations(), bootstrap.Revocations)
 	}
 	return cache.Directory.Revocations
 }
@@ -79,15 +79,17 @@ func TestEachRevocationEndsTheOlderDirectoriesOfTheMembersThatItConcerns(t *test
 			}
 			require.NoError(h.t, h.signer.RotateAuthorityKey(authority.StageAdd))
 		}, 1, 1},
-		"portal":              {revoke(topology.Portal, "a"), 1, 1},
-		"relay":               {revoke(topology.Relay, "a"), 1, 3},
-		"regional spine":      {revoke(topology.Spine, "home"), 1, 3},
-		"regional lighthouse": {revoke(topology.Lighthouse, "home"), 1, 3},
-		"global spine":        {revoke(topology.Spine, "a"), 3, 3},
-		"global lighthouse":   {revoke(topology.Lighthouse, "b"), 3, 3},
-		"TURN secret":         {func(h *history) { h.spec.TURNSecretGeneration++ }, 3, 1},
-		"push key":            {func(h *history) { h.spec.Push.KeyGeneration++ }, 3, 1},
-		"issuer key":          {func(h *history) { h.spec.Issuer.OldestKeyGeneration, h.spec.Issuer.KeyGeneration = 1, 1 }, 3, 3},
+		"portal":                          {revoke(topology.Portal, "a"), 1, 1},
+		"relay":                           {revoke(topology.Relay, "a"), 1, 3},
+		"regional spine":                  {revoke(topology.Spine, "home"), 1, 3},
+		"regional lighthouse":             {revoke(topology.Lighthouse, "home"), 1, 3},
+		"global spine":                    {revoke(topology.Spine, "a"), 3, 3},
+		"global lighthouse":               {revoke(topology.Lighthouse, "b"), 3, 3},
+		"TURN secret":                     {func(h *history) { h.spec.TURNSecretGeneration++ }, 3, 1},
+		"push key":                        {func(h *history) { h.spec.Push.KeyGeneration++ }, 3, 1},
+		"last TURN server and gateway":    {func(h *history) { h.spec.TURNServers, h.spec.Push = nil, nil }, 1, 1},
+		"last TURN server and its secret": {func(h *history) { h.spec.TURNServers, h.spec.TURNSecretGeneration = nil, 1 }, 3, 1},
+		"issuer key":                      {func(h *history) { h.spec.Issuer.OldestKeyGeneration, h.spec.Issuer.KeyGeneration = 1, 1 }, 3, 3},
 		"removed home": {func(h *history) {
 			h.spec.Routers = slices.DeleteFunc(h.spec.Routers, func(router topologyfile.RouterSpec) bool { return router.Home != "" })
 			h.spec.Homes = map[string]topologyfile.RegionalHomeSpec{"a": {IsRemoved: true}}

@@ -127,7 +127,7 @@ func (a *Authority) signNextVersion(publication Publication) (map[string][]byte,
 		a.finishRotations()
 	}
 	a.assignGroupKeys(network, publication.Now)
-	a.assignDirectoryRevocations(network)
+	a.assignDirectoryRevocations(network, publication.Spec)
 	var tag [4]byte
 	_, _ = rand.Read(tag[:]) // Documented never to fail.
 	for index := range network.Groups {
@@ -249,6 +249,7 @@ func (a *Authority) signBootstrap(network *topologyfile.Network, directory *topo
 	})
 	bootstrap := directory.Directory.NewBootstrap(directory.SelectBootstrapPortals())
 	bootstrap.OldestVersion, bootstrap.OldestRegionalVersion = network.OldestDirectoryVersion, network.OldestRegionalVersion
+	bootstrap.Recovery = a.state.Recovery
 	return a.getSigner().SignBootstrap(bootstrap)
 }
 

@@ -77,6 +77,7 @@ func (a *Authority) Recover(spec *topologyfile.Spec, bundles []InstalledBundle, 
 			views = append(views, installed.view)
 		}
 	}
+	a.state.Recovery = topology.Recovery{Sequence: max(now.Unix(), a.state.Recovery.Sequence+1), Version: previous.Version}
 	if len(views) == 0 {
 		return nil, nil
 	}
@@ -84,7 +85,7 @@ func (a *Authority) Recover(spec *topologyfile.Spec, bundles []InstalledBundle, 
 	if err != nil {
 		return nil, err
 	}
-	a.state.Network, a.state.Unwritten, a.state.RecentDirectories = network, nil, nil
+	a.state.Network, a.state.Unwritten, a.state.RecentDirectories, a.state.Recovery.Version = network, nil, nil, network.Version
 	if err := errors.Join(a.recoverAuthorityKeys(views[len(views)-1].Authorities), checkCoverage(spec, network, sourceVersions, bundles)); err != nil {
 		return nil, err
 	}
@@ -99,6 +100,7 @@ func (a *Authority) Recover(spec *topologyfile.Spec, bundles []InstalledBundle, 
 	a.recoverOldestDirectory(bundles)
 	a.recoverDirectoryRevocations(previous, bundles)
 	a.recoverRevokedPortals(previous, bundles)
+	a.recoverStaticKeys(previous, bundles, sourceVersions)
 	if len(network.RevokedRouters) > len(previous.RevokedRouters) {
 		a.replaceFormerSecrets(now)
 	}

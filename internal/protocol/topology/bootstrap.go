@@ -43,7 +43,7 @@ func (c *DirectoryCache) SelectBootstrapPortals() (portals []RouterID) {
 
 // NewBootstrap returns a bootstrap file with portals. It also names each region with a home, which an invitation may offer.
 func (d *Directory) NewBootstrap(portals []RouterID) *Bootstrap {
-	bootstrap := &Bootstrap{Version: d.Version, Authorities: d.Authorities, Revocations: d.Revocations}
+	bootstrap := &Bootstrap{Version: d.Version, Authorities: d.Authorities, Revocations: d.ListRevocations()}
 	for _, region := range d.Regions {
 		region.Portals = slices.DeleteFunc(slices.Clone(region.Portals), func(portal PortalEntry) bool { return !slices.Contains(portals, portal.ID) })
 		if _, hasHome := d.GetHome(Home(region.ID)); hasHome || len(region.Portals) > 0 {

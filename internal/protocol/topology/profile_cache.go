@@ -15,6 +15,9 @@ type Fallback struct {
 	// NewestVersion is zero unless the phone has returned from that version to the stored one. Revocations then holds those of NewestVersion.
 	NewestVersion uint64      `cbor:"2,keyasint,omitempty"`
 	Revocations   Revocations `cbor:"3,keyasint,omitzero"`
+	// RegisteredVersion is zero unless the phone has fetched only directories with the same keys since it registered with that version.
+	// It becomes Version if a later one replaces them.
+	RegisteredVersion uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // provenance is what a phone stores about its acceptance of a directory, if the directory alone does not show that.
@@ -33,7 +36,7 @@ func (p *provenance) hasAnchor(bootstrap *Bootstrap) bool {
 // EncodeForProfile is [DirectoryCache.Encode] for a phone that has accepted the directory under bootstrap.
 func (c *DirectoryCache) EncodeForProfile(bootstrap *Bootstrap, fallback Fallback) []byte {
 	cache := *c
-	if fallback.Version != 0 || fallback.NewestVersion != 0 || !HasCommonKey(c.ListSigners(), bootstrap.Authorities) {
+	if fallback.Version != 0 || fallback.RegisteredVersion != 0 || fallback.NewestVersion != 0 || !HasCommonKey(c.ListSigners(), bootstrap.Authorities) {
 		cache.stored.Provenance = &provenance{bootstrap.Authorities, c.Directory.Authorities, fallback}
 	}
 	return cache.Encode()

@@ -24,6 +24,27 @@ type HomeRevocation struct {
 	Version uint64
 }
 
+// Recovery describes the last restoration of the authority from a backup. It is zero if there has been none.
+type Recovery struct {
+	// Sequence is the Unix time of the recovery, or more if that is needed to exceed the previous Sequence. A counter would be restored too.
+	Sequence int64 `cbor:"1,keyasint,omitempty"`
+	// Version is the newest that a router had. Later publications were lost, and the authority uses their versions again.
+	Version uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// ApplyRecovery changes a file that was signed before recovery, for a publication which was lost. Its revocations still end every
+// directory from before the recovery, but none that the authority signs afterward.
+func (b *Bootstrap) ApplyRecovery(recovery Recovery) {
+	nextVersion := recovery.Version + 1
+	if b.Recovery.Sequence >= recovery.Sequence || b.Version <= nextVersion {
+		return
+	}
+	b.Version, b.Revocations.OldestVersion = nextVersion, min(b.Revocations.OldestVersion, nextVersion)
+	for index := range b.Revocations.Homes {
+		b.Revocations.Homes[index].Version = min(b.Revocations.Homes[index].Version, nextVersion)
+	}
+}
+
 // GetOldestVersion returns that of the oldest directory which no revocation has ended for a member of home.
 func (r Revocations) GetOldestVersion(home Home) uint64 {
 	return max(r.OldestVersion, r.getHomeVersion(home))

@@ -177,6 +177,7 @@ type Bootstrap struct {
 	OldestVersion uint64 `cbor:"4,keyasint,omitempty"`
 	// OldestRegionalVersion, unless it is zero, replaces OldestVersion for the members of regional homes. Their regions may be cut off.
 	OldestRegionalVersion uint64 `cbor:"5,keyasint,omitempty"`
-	// Revocations is that of the directory.
+	// Revocations is the result of Directory.ListRevocations.
 	Revocations Revocations `cbor:"6,keyasint,omitzero"`
+	Recovery    Recovery    `cbor:"7,keyasint,omitzero"`
 }
