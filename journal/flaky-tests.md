@@ -61,4 +61,5 @@ About one phone in twenty moves in the fourth case, which adds to the storm afte
 
 The whole suite with nine other seeds failed about one further test each time: `TestAbandonedLongInviteIsMissedAndPermitsASuspension`, `TestEndArrivesSoonAfterAnOutageOfAnyDuration`,
 `TestGlobalLighthouseSeesAnOrdinaryCall` and `TestLedgerOfACallBetweenSleepingPhones`, all of which remain. `TestDisplacedDeviceGoesOfflineSoonAfterAnOutage` showed [a real bug](bugs/redirect-after-outage-hides-takeover.md).
-The explorer's seed 9100471 failed at f1370ebc with `displaced-ring`. Its trace suggests that the oracle takes an uncommitted takeover for the holder, which is not confirmed.
+The explorer's seed 9100471 failed at f1370ebc with `displaced-ring`, which was the oracle's error. After a loss of all disks, a new device's takeover never committed, and its later `Resume` succeeded.
+The oracle took that device for the holder. It now requires a reply that shows the takeover's commit, or a version above the holder's. Test: `TestHolderMayRingAfterALossOfDataAndATakeoverThatNeverCommitted`.

@@ -19,19 +19,28 @@ type holder struct {
 	hasLoggedOut bool
 	// startTime is the first acknowledgment of device since that of another.
 	startTime time.Duration
+	// version is that of the latest acknowledgment of device.
+	version uint64
 	// takeoverTimes is keyed by device. It and logoutTime hold the arrival of the latest request.
 	takeoverTimes map[uint64]time.Duration
 	logoutTime    time.Duration
 	devices       map[*simnet.Phone]uint64
 	// commitTimes is keyed by device, and holds the first reply that shows a commit.
 	commitTimes map[uint64]time.Duration
+	// takeoverIDs holds the IDs of the requests with takeover. takeoverCommitTimes is keyed by device, and holds the latest reply that
+	// shows the commit of one.
+	takeoverIDs         map[uint64]bool
+	takeoverCommitTimes map[uint64]time.Duration
 	// substitutes holds the devices that have logged in without takeover after a loss, until device has restored its binding.
 	substitutes []uint64
 }
 
 func (o *Oracle) getHolder(member *simnet.Identity) *holder {
 	if o.holders[member] == nil {
-		o.holders[member] = &holder{takeoverTimes: map[uint64]time.Duration{}, devices: map[*simnet.Phone]uint64{}, commitTimes: map[uint64]time.Duration{}}
+		o.holders[member] = &holder{
+			takeoverTimes: map[uint64]time.Duration{}, devices: map[*simnet.Phone]uint64{}, commitTimes: map[uint64]time.Duration{},
+			takeoverIDs: map[uint64]bool{}, takeoverCommitTimes: map[uint64]time.Duration{},
+		}
 	}
 	return o.holders[member]
 }
@@ -39,7 +48,7 @@ func (o *Oracle) getHolder(member *simnet.Identity) *holder {
 func (h *holder) addRequest(now time.Duration, sender *simnet.Phone, registration *signaling.Registration) {
 	h.devices[sender] = registration.Device
 	if registration.Takeover {
-		h.takeoverTimes[registration.Device] = now
+		h.takeoverTimes[registration.Device], h.takeoverIDs[registration.RequestID] = now, true
 	}
 	if registration.Logout {
 		h.logoutTime = now
@@ -57,6 +66,9 @@ func (h *holder) addReply(now time.Duration, recipient *simnet.Phone, reply *sig
 	if device := h.devices[recipient]; isCommit && h.commitTimes[device] == 0 {
 		h.commitTimes[device] = now
 	}
+	if isCommit && h.takeoverIDs[reply.RequestID] {
+		h.takeoverCommitTimes[h.devices[recipient]] = now
+	}
 }
 
 // hasOutlastedLoss reports whether the group has lost all disks at lossTime, and must still know the holder. A takeover is acknowledged
@@ -68,17 +80,20 @@ func (h *holder) hasOutlastedLoss(lossTime time.Duration) bool {
 // addAcknowledgment ignores a device that has restored its binding without a takeover or a logout. A device that has never
 // held the identity restores nothing: an emptied group cannot tell its login from that of a new identity. It does not
 // replace the holder either, unless that has logged out.
-func (h *holder) addAcknowledgment(now time.Duration, p *simnet.Phone) {
+func (h *holder) addAcknowledgment(now time.Duration, p *simnet.Phone, version uint64) {
 	device := h.devices[p]
 	requestTime := max(h.logoutTime, h.takeoverTimes[device])
 	isFirstLogin := h.commitTimes[device] > max(p.Identity.LossTime, h.startTime)
+	// A takeover that has committed without a reply shows in the version of the device's next login.
+	hasTakenOver := h.takeoverTimes[device] >= p.Identity.LossTime && (h.takeoverCommitTimes[device] >= p.Identity.LossTime || version > h.version)
 	switch {
 	case device == h.device:
-		h.substitutes = nil
-	case isFirstLogin && h.device != 0 && !h.hasLoggedOut && requestTime < p.Identity.LossTime:
+		h.version, h.substitutes = version, nil
+	case isFirstLogin && h.device != 0 && !h.hasLoggedOut && h.logoutTime < p.Identity.LossTime && !hasTakenOver:
 		h.substitutes = append(h.substitutes, device)
+		delete(h.takeoverTimes, device)
 	case isFirstLogin && h.hasLoggedOut || !h.hasOutlastedLoss(p.Identity.LossTime) || requestTime > h.startTime-maxAcknowledgmentDelay:
-		h.device, h.hasLoggedOut, h.startTime, h.substitutes = device, false, now, nil
+		h.device, h.hasLoggedOut, h.startTime, h.version, h.substitutes = device, false, now, version, nil
 	}
 }
 

@@ -120,7 +120,7 @@ func (o *Oracle) ObserveEvent(event *simnet.Event) {
 	}
 	switch {
 	case event.Kind == phone.EventRegistered:
-		o.getHolder(event.Phone.Identity).addAcknowledgment(event.Time, event.Phone)
+		o.getHolder(event.Phone.Identity).addAcknowledgment(event.Time, event.Phone, event.Version)
 	case event.Kind == phone.EventLoggedOut:
 		o.getHolder(event.Phone.Identity).addLogout(event.Phone)
 	case event.Call == nil:
