@@ -21,13 +21,13 @@ func (p *Phone) Hangup(now clock.Time, id CallID) error {
 	return err
 }
 
-// reportEnd emits the last event of an active call: outcome for an attempt, none for a claim, and EventCallEnd
-// otherwise. The call must leave its active state next, which makes that event unique.
+// reportEnd emits the last event of an active call: outcome for an attempt, and EventCallEnd otherwise. For a claim, also
+// a paused one, it releases the record instead. The call must leave its state next, which makes that event unique.
 func (c *call) reportEnd(now clock.Time, outcome Outcome, reason Reason) {
 	switch {
 	case c.state < stateClaiming:
 		c.emitEvent(Event{Kind: EventOutcome, Outcome: outcome, Reason: reason})
-	case c.state == stateClaiming:
+	case c.hasClaim():
 		c.phone.calls.incoming.Release(now, c.attempt)
 	case c.isActive():
 		c.emitEvent(Event{Kind: EventCallEnd, Reason: reason, IsUpdateUnconfirmed: c.update.isUnconfirmed()})
@@ -119,7 +119,7 @@ func (c *call) acceptEnd(now clock.Time, via path, outcome Outcome, reason Reaso
 
 // enterEndedState never extends the linger of an ended call, so that the peer cannot keep it in the table.
 func (c *call) enterEndedState(now clock.Time, state callState) {
-	if !c.isActive() {
+	if c.state >= stateEnded {
 		c.state = max(c.state, state)
 		return
 	}

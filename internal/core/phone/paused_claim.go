@@ -58,7 +58,6 @@ func (c *call) resumeClaim(now clock.Time) (isClaiming bool) {
 func (c *call) handleClaiming(now clock.Time, via path, r *record) {
 	switch {
 	case r.kind == recordCancel || r.kind == recordTimeout:
-		c.state = stateClaiming
 		c.handleRinging(now, via, r)
 	case !c.resumeClaim(now):
 	case c.mustRefuseClaim:
