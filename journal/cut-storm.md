@@ -51,13 +51,14 @@ These are single runs on the same busy machine. The later code also has other ch
 
 | Workload | Before | After |
 | --- | --- | --- |
+| `country-cut-share.toml` on 14 CPUs: back at 99% after; ring success within the home during the cut, and after it | 31 s; 99.76%; 96.3% | 1 s; 99.95%; 99.92% |
 | The quarter with a cut of 10 s: back at 99% after | | 4 s |
 | The quarter with all routers on two CPUs: back at 99% after; ring success within the home during the cut, and after it | 31 s; 99.84%; 94.3% | 1 s; 99.54%; 99.77% |
 | `country-cut.toml`: back at 99% after; within the home | 5 s; 99.97 to 100% | 1 s; 99.99% |
 | `reconnection.toml`: ring success in the 10 s after the repair, and from then on | 95.8%; 100% | 97.0%; 100% |
 | `thin-uplink-storm.toml`: the largest region's worst window | 98.3 to 99.7% | 99.5% |
 
-The earlier figures of `country-cut.toml` and `thin-uplink-storm.toml` are those of the manual. A cut of an hour has run only in virtual time, with three phones.
+Neither run of `country-cut-share.toml` is valid: its simulator started 5 to 15% of the arrivals late before, and about 1% after. The earlier figures of `country-cut.toml` and `thin-uplink-storm.toml` are those of the manual. A cut of an hour has run only in virtual time, with three phones.
 
 ## What remains
 
