@@ -27,6 +27,18 @@ One run of each, at 0.96 of the load. An attempt brings the leader 0.4 logins, a
 That is **0.69**. No verification or key agreement was repeated, so there was little to omit. **The goal is missed** because of the row of tables. It is mostly first reads of a binding, an inbox or an attempt, which miss the cache,
 and no function in it has over 5% of the loop. Reaching 0.5 would also need the links' cipher and the system calls on another thread, or fewer refreshes and pushes.
 
+## The gate
+
+`country-share.toml` itself ran six times on 24 CPUs of another machine, alternately, with unmodified builds. ee0ac1dd also has that day's changes of pushes and leadership.
+
+| | 8bd45e4d | ee0ac1dd |
+| --- | --- | --- |
+| µs of the event loop for each attempt | 263; 315; 314 | 207; 209; 192 |
+| µs of the leader's process | 291; 355; 354 | 355; 356; 335 |
+| The country's ring success in the storm, in % | 60.0; 89.2; 94.9 | 99.3; 99.6; 99.6 |
+
+The ratio of the medians is **0.66**. The first pair has 0.79: the host withheld CPU time from both, and 8bd45e4d then rang far fewer calls. In every run the simulator started 1 to 10% of its arrivals late, so none is valid for ring success.
+
 ## The design
 
 A frame that will need a public-key operation stays in its input queue, while one worker goroutine computes that operation from a copy of its inputs. The core then handles the frame as before, and reuses a result whose inputs all equal its own.
