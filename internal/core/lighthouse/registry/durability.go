@@ -47,10 +47,14 @@ func (s *store) poll(now clock.Time) (hasAdvanced bool, err error) {
 	if err != nil {
 		return false, fmt.Errorf("write registry data: %w", err)
 	}
+	measuredIndex := previous
 	for len(s.deferredActions) > 0 && s.deferredActions[0].storageIndex <= s.durableIndex {
 		action := s.deferredActions[0]
 		s.deferredActions[0], s.deferredActions = deferredAction{}, s.deferredActions[1:]
-		s.syncLatency = now.Sub(action.queueTime)
+		// A further action for the same record, such as the response to a retransmission, has waited for only a part of its write.
+		if action.storageIndex > measuredIndex {
+			s.syncLatency, measuredIndex = now.Sub(action.queueTime), action.storageIndex
+		}
 		action.run(now)
 	}
 	return s.durableIndex != previous, nil

@@ -45,7 +45,7 @@ type store struct {
 	// lastIndex, requiredIndex and durableIndex are the last record that was appended, that anything
 	// waits for, and that is durable.
 	lastIndex, requiredIndex, durableIndex uint64
-	// deferredActions wait for storage, in the order of their indexes. The latest to run had waited for syncLatency.
+	// deferredActions wait for storage, in the order of their indexes. The latest awaited record took syncLatency.
 	deferredActions []deferredAction
 	syncLatency     time.Duration
 	// needsSync is set while Replica.advanceSync has entries to sync. A spare follower does that at spareSyncTime.
