@@ -1,6 +1,7 @@
 package pushgateway
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"testing"
@@ -40,12 +41,40 @@ func TestRetryIsDeferredWhileTheGatewayHasAQueue(t *testing.T) {
 		defer f.senders.Wait()
 		return f.handleRequest(t.Context(), f.now, wait, request.Seal(nil, f.keys.Request), f.receiveReply)
 	}
+	f.readQueue(timing.MaxPushRetryWait)
 	require.Equal(t, resultDeferred, sendRequest(timing.MaxPushRetryWait))
 	require.Equal(t, push.StatusFailed, f.reply.Status)
 	require.Equal(t, resultMerged, sendRequest(0), "a copy that has crossed the reply starts no push")
 	f.now = f.now.Add(timing.PushRetryInterval)
+	f.readQueue(timing.MaxPushRetryWait)
 	require.Empty(t, sendRequest(timing.MaxPushRetryWait-1))
 	require.Len(t, f.subscription.Messages, 1)
+}
+
+// readQueue makes the gateway spend duration on probes that have all arrived before the call.
+func (f *fixture) readQueue(duration time.Duration) {
+	probe := push.Request{Time: f.now.Unix()}
+	for wait := time.Duration(0); wait < duration; f.now = f.now.Add(time.Millisecond) {
+		wait += time.Millisecond
+		f.handleRequest(context.Background(), f.now, wait, probe.Seal(nil, f.keys.Request), func([]byte) {})
+	}
+}
+
+func TestStallOfAnIdleGatewayDefersNoRetry(t *testing.T) {
+	const stallTime = 400 * time.Millisecond
+	f := newFixture(t)
+	f.readQueue(2 * timing.MaxPushRetryWait)
+	for range 3 {
+		// The first retry arrives during a stall, and the second one waits through a further stall.
+		for _, wait := range []time.Duration{stallTime, 2 * stallTime} {
+			f.now = f.now.Add(stallTime)
+			f.attempt[0]++
+			request := push.Request{Attempt: f.attempt, Time: f.now.Unix(), Token: *f.sealToken(f.service.URL), IsRetry: true}
+			require.Empty(t, f.handleRequest(t.Context(), f.now, wait, request.Seal(nil, f.keys.Request), f.receiveReply))
+			f.senders.Wait()
+		}
+	}
+	require.Len(t, f.subscription.Messages, 6)
 }
 
 func TestFailingServiceGetsOneRetryForEachFirstTry(t *testing.T) {

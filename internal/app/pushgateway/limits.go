@@ -26,6 +26,7 @@ type limits struct {
 	mutex    sync.Mutex
 	seed     maphash.Seed
 	attempts push.RecentAttempts
+	queue    push.QueueMeter
 	// retryTimes holds when each failed attempt may start again. A request that has crossed the report of
 	// the failure must not start it, because its lighthouse is about to ask the next gateway.
 	retryTimes              map[push.AttemptID]time.Time
@@ -35,6 +36,13 @@ type limits struct {
 
 func newLimits() *limits {
 	return &limits{seed: maphash.MakeSeed(), retryTimes: map[push.AttemptID]time.Time{}, buckets: map[uint64]*rate.Limiter{}}
+}
+
+// recordRead is push.QueueMeter.RecordRead.
+func (l *limits) recordRead(now time.Time, wait time.Duration) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.queue.RecordRead(now, wait)
 }
 
 // claimAttempt returns the status of attempt, or zero if its push is due. It then makes attempt pending, unless isLate is set.

@@ -60,6 +60,7 @@ func (g *Gateway) readRequests(ctx context.Context, socket net.PacketConn) error
 // handleRequest returns the reason for which it starts no push, or "". The cheap checks come first. wait is the time that
 // datagram has spent in the socket.
 func (g *Gateway) handleRequest(ctx context.Context, now time.Time, wait time.Duration, datagram []byte, sendReply replySender) result {
+	queueDelay := g.limits.recordRead(now, wait)
 	var request push.Request
 	if !request.Open(datagram, g.keys.Request) {
 		return resultInvalidRequest
@@ -86,7 +87,7 @@ func (g *Gateway) handleRequest(ctx context.Context, now time.Time, wait time.Du
 		reportStatus(probeReply)
 		return resultLate
 	}
-	if request.IsDeferred(wait) {
+	if request.IsDeferred(queueDelay) {
 		g.limits.completeAttempt(now, attempt, push.StatusFailed)
 		reportStatus(push.Reply{Status: push.StatusFailed, Attempt: attempt, Echo: request.Echo})
 		return resultDeferred

@@ -60,9 +60,9 @@ func (r *Request) IsLate(wait time.Duration) bool {
 	return r.MaxWaitMilliseconds != 0 && wait >= time.Duration(r.MaxWaitMilliseconds)*time.Millisecond
 }
 
-// IsDeferred reports whether r must fail after wait in the gateway's socket, so that retries use only spare capacity.
-func (r *Request) IsDeferred(wait time.Duration) bool {
-	return r.IsRetry && wait >= timing.MaxPushRetryWait
+// IsDeferred reports whether r must fail after the queueDelay of a QueueMeter, so that retries use only spare capacity.
+func (r *Request) IsDeferred(queueDelay time.Duration) bool {
+	return r.IsRetry && queueDelay >= timing.MaxPushRetryWait
 }
 
 func (r *Request) transcode(c *codec.Codec) {

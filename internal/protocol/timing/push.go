@@ -38,7 +38,7 @@ const (
 	PushFailoverTimeout = 3 * PushPollInterval
 	// PushRetryInterval is the shortest pause after a push that has failed.
 	PushRetryInterval = 500 * time.Millisecond
-	// MaxPushRetryWait is the wait in a gateway's socket from which it defers the retries of failed pushes. The outage of one push
+	// MaxPushRetryWait is the wait behind other requests from which a gateway defers the retries of failed pushes. The outage of one push
 	// service can therefore delay the pushes of the others by about that much.
 	MaxPushRetryWait = 50 * time.Millisecond
 	// PushRequestLifetime bounds the difference between the wall clocks of a lighthouse and a gateway, and

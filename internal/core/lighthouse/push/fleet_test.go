@@ -45,6 +45,7 @@ type modelDatagram struct {
 type modelGateway struct {
 	socket   []modelDatagram
 	cpuTime  time.Duration
+	queue    protocol.QueueMeter
 	attempts map[protocol.AttemptID]bool
 }
 
@@ -143,11 +144,12 @@ func (f *fleet) isFailing(request *protocol.Request) bool {
 func (f *fleet) readDatagram(gateway *modelGateway, datagram *modelDatagram) (cost time.Duration) {
 	request, group := &datagram.request, f.groups[datagram.groupIndex]
 	reply := protocol.Reply{Status: protocol.StatusAccepted, GatewayIndex: request.GatewayIndex, Attempt: request.Attempt, Echo: request.Echo}
+	queueDelay := gateway.queue.RecordRead(time.Time{}.Add(f.elapsed), f.elapsed-datagram.arrivalTime)
 	switch cost = modelReadCost; {
 	case gateway.attempts[request.Attempt]:
 	case request.Attempt == protocol.AttemptID{} || request.IsLate(f.elapsed-datagram.arrivalTime):
 		reply.Status, reply.Attempt = protocol.StatusRefused, protocol.AttemptID{}
-	case request.IsDeferred(f.elapsed - datagram.arrivalTime):
+	case request.IsDeferred(queueDelay):
 		reply.Status = protocol.StatusFailed
 	case f.isFailing(request):
 		reply.Status, cost = protocol.StatusFailed, modelPushCost
