@@ -73,14 +73,14 @@ func TestOverloadOfTheNextGroupIsRefusedToTheSender(t *testing.T) {
 	peer.SendDelay = 2 * time.Second
 	f.network.Peers[regionalLighthouse.ID] = peer
 	var refusalCount int
-	for range 200 {
+	for range (timing.OverloadDetectionTime + 2*time.Second) / (10 * time.Millisecond) {
 		f.now = f.now.Add(10 * time.Millisecond)
 		f.HandleFrame(f.now, node.Frame{From: &otherLighthouse, Class: wire.ClassInvite, Deadline: f.now.Add(time.Second), Payload: f.newTransitInvite(regionalLighthouse.Group).Append(nil)})
 		if sent, reply := f.network.TakeOne(t), new(signaling.Forward); sent.To == otherLighthouse.ID && reply.Parse(sent.Payload) && reply.Refusal.Reason == wire.ReasonOverload {
 			refusalCount++
 		}
 	}
-	require.Greater(t, refusalCount, 100)
+	require.Greater(t, refusalCount, 200)
 }
 
 // A direct exchange would put the region of the other party beside a global member.

@@ -78,3 +78,17 @@ func TestTornFirstWriteOfASegmentIsDiscarded(t *testing.T) {
 		require.Equal(t, records, readDirectory(t, directory))
 	}
 }
+
+// The compactor replaces a segment even if the compaction keeps all of its records.
+func TestRecordsFollowACompactionToTheStartOfTheLastSegment(t *testing.T) {
+	records := [][]byte{make([]byte, segmentSize), {2}, {3}}
+	directory := writeDirectory(t, records[:2]...)
+	d := mustOpenTestDisk(t, directory)
+	syncs := make(chan struct{}, 2)
+	d.compactor.syncDirectory = func() error { syncs <- struct{}{}; return nil }
+	d.Compact(2)
+	<-syncs // The compactor has copied the segment.
+	require.NoError(t, d.write(records[2]))
+	require.NoError(t, d.Close())
+	require.Equal(t, records[1:], readDirectory(t, directory))
+}

@@ -2,10 +2,12 @@ package registry
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,13 +21,14 @@ import (
 func (m *testMember) mirrorToFiles(directory string) *storage.Disk {
 	files, err := storage.Open(directory, func() {})
 	require.NoError(m.group.t, err)
-	m.startOn(&mirroredStorage{m.disk, files})
+	m.startOn(&mirroredStorage{m.disk, files, directory})
 	return files
 }
 
 type mirroredStorage struct {
 	Storage
-	files *storage.Disk
+	files     *storage.Disk
+	directory string
 }
 
 func (s *mirroredStorage) Append(record []byte) {
@@ -34,9 +37,21 @@ func (s *mirroredStorage) Append(record []byte) {
 	s.files.Sync()
 }
 
+// Compact returns once the compaction of the files has ended or failed, so that it takes no virtual time.
 func (s *mirroredStorage) Compact(firstIndex uint64) {
 	s.Storage.Compact(firstIndex)
 	s.files.Compact(firstIndex)
+	for ; ; runtime.Gosched() {
+		entries, readErr := os.ReadDir(s.directory)
+		if _, err := s.files.Poll(); err != nil || readErr != nil {
+			return
+		}
+		// A segment has the name of its first record's index. Only a compaction in progress adds a suffix.
+		hasSuffix := slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return filepath.Ext(entry.Name()) != "" })
+		if !hasSuffix && len(entries) > 0 && entries[0].Name() == fmt.Sprintf("%020d", firstIndex) {
+			return
+		}
+	}
 }
 
 func (s *mirroredStorage) Poll() (uint64, error) {

@@ -297,14 +297,7 @@ func TestAcknowledgedRecordIsErasedFromMemoryAndFiles(t *testing.T) {
 			}
 		}
 	}
-	waitForFiles := func() {
-		// The writer compacts before it takes the next record.
-		for range 2 {
-			g.register(g.buildRequest(len(g.results), 0, 1))
-		}
-	}
 	g.run(timing.RowErasureDelay + timing.RowErasureDelayPerChunk + time.Second)
-	waitForFiles()
 	requireErased(buildBody(makeCallID(acknowledgedCall))[:32])
 	g.run(4*timing.InboxSweepPeriod + timing.RowErasureDelay)
 	for _, disk := range disks {

@@ -114,6 +114,14 @@ func TestLeaderStaysIfNoSuccessorWouldBeFaster(t *testing.T) {
 			leader.queueDelay, leader.idleShare, first.idleShare, second.idleShare = 5*starvedDelay, 0.1, 0.1, 0.2
 		},
 		"the delay is tolerable": func(_ *testGroup, leader, _, _ *testMember) { leader.stallDelay = timing.LeaderStallTolerance },
+		"the starvation is brief": func(g *testGroup, leader, _, _ *testMember) {
+			for range 10 {
+				leader.stallDelay = starvedDelay
+				g.runRegistrations(timing.LeaderStallConfirmationTime/2, 10*time.Millisecond)
+				leader.stallDelay = 0
+				g.runRegistrations(timing.LeaderStallConfirmationTime, 10*time.Millisecond)
+			}
+		},
 		"the followers report a common stall late": func(g *testGroup, leader, first, second *testMember) {
 			leader.stallDelay = starvedDelay
 			g.runRegistrations(timing.LeaderStallConfirmationTime/2, 10*time.Millisecond)
