@@ -13,11 +13,15 @@ func (l *Leader) HandleRejection(now clock.Time, rejection *Request) {
 	l.answerOrWait(now, rejection)
 }
 
+// answerRejection discards rejection if a claim has preceded the release. The claimant may be a later process that rings. If it is the
+// process that has rejected the attempt, it repeats its response when the claimed invite arrives.
 func (l *Leader) answerRejection(now clock.Time, rejection *Request) bool {
 	record := l.lookupRecord(&rejection.Identity, rejection.CallID)
 	if isUndecided(&record) {
 		return false
 	}
-	l.ForwardBody(now, *rejection)
+	if record.State != signaling.RecordClaimed {
+		l.ForwardBody(now, *rejection)
+	}
 	return true
 }
