@@ -111,9 +111,15 @@ func (t *callTable) findCallWith(peer *Caller, state callState) *call {
 	return nil
 }
 
-// findCrossedAttempt returns the phone's attempt to caller that has not rung yet, or nil.
-func (t *callTable) findCrossedAttempt(caller *Caller) *call {
-	return t.findCallWith(caller, stateInviting)
+// findCrossedAttempt returns the phone's attempt to caller that has not rung yet, or nil. Of several, it returns the one with the lowest
+// call ID, for which the peer would yield.
+func (t *callTable) findCrossedAttempt(caller *Caller) (crossed *call) {
+	for _, c := range t.entries {
+		if c.state == stateInviting && c.isWith(caller) && (crossed == nil || bytes.Compare(c.id[:], crossed.id[:]) < 0) {
+			crossed = c
+		}
+	}
+	return crossed
 }
 
 // hasReachedPeer reports whether the phone has an outgoing call to peer that has had its ringback, and has not ended.
