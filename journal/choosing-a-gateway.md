@@ -28,7 +28,7 @@ With it, 46 leaders at half the load of 12 gateways, of which 5 starve, get 99.5
 | --- | --- | --- |
 | How is the delay measured? | The gateway echoes a time in each datagram. | The age of a request at its first reply takes a lost datagram for 150 ms of queue, and does not work for probes. |
 | What does a gateway drop? | A request says how long it may wait in the socket. The leader moves it only after that. | With a fixed limit, a network's only gateway would serve nothing during long stalls. Without a limit, each move is a second push. |
-| When are calls refused? | As before, when the unread requests exceed what all gateways read in 1 s. A slow gateway now holds few of them, and each only until its deadline. | A threshold on the delay would refuse calls after a stall of the leader itself. |
+| When are calls refused? | When the unread requests exceed what all gateways [read in 1 s](bugs/stall-shrinks-push-window.md). A slow gateway now holds few of them, and each only until its deadline. | A threshold on the delay would refuse calls after a stall of the leader itself. |
 
 ## Result
 

@@ -1,42 +1,54 @@
 package push
 
 import (
+	"slices"
+
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-// minWindowSize lets a burst start while no reply has shown the gateways' rate.
-const minWindowSize = 128
+const (
+	// minWindowSize lets a burst start while no reply has shown the gateways' rate.
+	minWindowSize = 128
+	// windowPeriodCount includes a period without a stall, or one in which the gateways have caught up with a stall.
+	windowPeriodCount = 5
+)
 
 // window compares the requests that no gateway has read with those that they read in timing.MaxPushQueueDelay. By Little's law, more
 // of the former mean a longer wait than that. A Client has one window for all gateways, and one for each.
 type window struct {
 	unreadCount int
-	// readCount belongs to the period that ends at periodEnd, and previousReadCount to the one before.
-	readCount, previousReadCount int
-	periodEnd                    clock.Time
+	// readCounts starts with the period that ends at periodEnd, and continues with the earlier ones.
+	readCounts [windowPeriodCount]int
+	periodEnd  clock.Time
 }
 
 func (w *window) advance(now clock.Time) {
 	if now < w.periodEnd {
 		return
 	}
-	if now.Sub(w.periodEnd) >= timing.MaxPushQueueDelay {
-		w.readCount = 0
-	}
 	period := clock.Time(timing.MaxPushQueueDelay)
-	w.readCount, w.previousReadCount, w.periodEnd = 0, w.readCount, now-now%period+period
+	endedCount := min((now-w.periodEnd)/period+1, windowPeriodCount)
+	copy(w.readCounts[endedCount:], w.readCounts[:])
+	clear(w.readCounts[:endedCount])
+	w.periodEnd = now - now%period + period
 }
 
 // getSize returns the requests that are read in timing.MaxPushQueueDelay.
 func (w *window) getSize(now clock.Time) int {
 	w.advance(now)
-	return max(w.readCount, w.previousReadCount)
+	return max(w.readCounts[0], w.readCounts[1])
+}
+
+// getPeakSize is the recent maximum of getSize. A stall of the leader or of a gateway lowers getSize just when it causes a burst.
+func (w *window) getPeakSize(now clock.Time) int {
+	w.advance(now)
+	return slices.Max(w.readCounts[:])
 }
 
 func (w *window) countRead(now clock.Time) {
 	w.advance(now)
-	w.readCount++
+	w.readCounts[0]++
 }
 
 // remove ends the wait of r, which may already have ended.
@@ -57,5 +69,5 @@ func (w *window) recordReply(now clock.Time, r *request) {
 // IsOverloaded reports whether the gateways answer, but a new push would wait for longer than timing.MaxPushQueueDelay. Requests
 // that find every gateway down do not count, so an outage refuses no call to an awake phone.
 func (c *Client) IsOverloaded(now clock.Time) bool {
-	return c.window.unreadCount > max(minWindowSize, c.window.getSize(now))
+	return c.window.unreadCount > max(minWindowSize, c.window.getPeakSize(now))
 }

@@ -63,3 +63,31 @@ func TestOutageOfAllGatewaysIsNoOverload(t *testing.T) {
 	f.SetServing(f.now, false)
 	require.Zero(t, f.window.unreadCount)
 }
+
+func TestBurstAfterAStallOfTheLeaderIsNoOverload(t *testing.T) {
+	const callInterval, stallTime = 2 * time.Millisecond, timing.MaxPushQueueDelay * 8 / 10
+	for phase := time.Duration(0); phase < timing.MaxPushQueueDelay; phase += timing.MaxPushQueueDelay / 5 {
+		f, callCount := newFixture(t, protocol.StatusAccepted), 0
+		requestPush := func() {
+			require.False(t, f.IsOverloaded(f.now), "phase %v, call %d", phase, callCount)
+			callCount++
+			f.Request(f.now, newID(callCount), CauseSuspended, true)
+		}
+		for range (2*time.Second + phase) / callInterval {
+			requestPush()
+			f.run(callInterval)
+		}
+		f.now = f.now.Add(stallTime)
+		for range stallTime / callInterval {
+			requestPush()
+		}
+	}
+}
+
+func TestWindowForgetsAnEarlierRate(t *testing.T) {
+	var w window
+	now := clock.Time(time.Hour)
+	w.countRead(now)
+	require.Equal(t, 1, w.getPeakSize(now.Add(windowPeriodCount*timing.MaxPushQueueDelay-1)))
+	require.Zero(t, w.getPeakSize(now.Add(windowPeriodCount*timing.MaxPushQueueDelay)))
+}
