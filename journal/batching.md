@@ -45,6 +45,9 @@ CPUs it reached 6 ms at 16,000 calls/s (p50 47 to 50 ms), although the routers u
 phones'. The thresholds are higher now. The weakness remains that any other process that fills the CPUs makes
 routers batch, and that a cgroup CPU quota is invisible in `/proc/stat`; under a quota, batches grow only by waiting.
 
+A background job made every router batch for 24 ms and turned the lighthouses' workers off, although it would have yielded its CPU. The user time of niced tasks therefore counts as idle, unless the router is niced too.
+A job that is only slightly niced, or is in another cgroup, yields less than that assumes; batches then grow by waiting. The kernel counts a task with `SCHED_IDLE` and a nice value of 0 as ordinary user time, so that case is still open.
+
 ## Batching with spare CPUs
 
 On wide-area links a ring takes 700 ms or more, so the target of 5 ms no longer helps anyone, and lightly loaded routers spend most of their CPU time on wake-ups.

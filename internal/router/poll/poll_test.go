@@ -62,7 +62,7 @@ func TestOnlyPermittedCPUsAreCounted(t *testing.T) {
 	var cpus unix.CPUSet
 	cpus.Set(0)
 	cpus.Set(2)
-	require.Equal(t, cpuTicks{idle: 31, total: 39}, parseCPUTicks([]byte(statFile), &cpus))
+	require.Equal(t, cpuTicks{idle: 31, nice: 1, total: 39}, parseCPUTicks([]byte(statFile), &cpus))
 }
 
 func FuzzParseCPUTicks(f *testing.F) {

@@ -18,7 +18,8 @@ type CPUMeter struct {
 	previous   cpuTicks
 }
 
-type cpuTicks struct{ idle, total uint64 }
+// cpuTicks.nice is the user time of all tasks with a positive nice value.
+type cpuTicks struct{ idle, nice, total uint64 }
 
 // NewCPUMeter starts a measurement.
 func NewCPUMeter() (*CPUMeter, error) {
@@ -42,12 +43,26 @@ func (m *CPUMeter) ReadUtilization() float64 {
 	}
 	previous := m.previous
 	m.previous = parseCPUTicks(m.buffer[:size], &m.cpus)
-	if m.previous.total <= previous.total {
+	return m.previous.getUtilization(previous, isNiced())
+}
+
+// getUtilization counts the time of niced tasks as idle, because they yield to the router, unless the router is one of them.
+func (t cpuTicks) getUtilization(previous cpuTicks, isRouterNiced bool) float64 {
+	if t.total <= previous.total {
 		return 0
 	}
-	// The kernel's idle count can step backward.
-	idleShare := float64(int64(m.previous.idle-previous.idle)) / float64(m.previous.total-previous.total)
-	return 1 - min(max(idleShare, 0), 1)
+	idleTicks := int64(t.idle - previous.idle) // The kernel's idle count can step backward.
+	if !isRouterNiced {
+		idleTicks += int64(t.nice - previous.nice)
+	}
+	return 1 - min(max(float64(idleTicks)/float64(t.total-previous.total), 0), 1)
+}
+
+// isNiced reports whether the calling thread has a positive nice value, or an unknown one.
+func isNiced() bool {
+	const defaultPriority = 20 // The system call returns 20 minus the nice value.
+	priority, _, errno := unix.RawSyscall(unix.SYS_GETPRIORITY, unix.PRIO_PROCESS, 0, 0)
+	return errno != 0 || priority < defaultPriority
 }
 
 // Close ends the measurement.
@@ -55,7 +70,7 @@ func (m *CPUMeter) Close() { _ = unix.Close(m.descriptor) }
 
 // parseCPUTicks sums the lines "cpuN user nice system idle iowait irq softirq steal ..." of cpus.
 func parseCPUTicks(contents []byte, cpus *unix.CPUSet) (sum cpuTicks) {
-	const idleColumn, ioWaitColumn, columnCount = 3, 4, 8
+	const niceColumn, idleColumn, ioWaitColumn, columnCount = 1, 3, 4, 8
 	for line := range bytes.Lines(contents) {
 		line, isCPU := bytes.CutPrefix(line, []byte("cpu"))
 		if !isCPU {
@@ -69,8 +84,11 @@ func parseCPUTicks(contents []byte, cpus *unix.CPUSet) (sum cpuTicks) {
 			field, line, _ = bytes.Cut(line, []byte(" "))
 			ticks, _ := strconv.ParseUint(string(field), 10, 64) // A missing column is zero.
 			sum.total += ticks
-			if column == idleColumn || column == ioWaitColumn {
+			switch column {
+			case idleColumn, ioWaitColumn:
 				sum.idle += ticks
+			case niceColumn:
+				sum.nice += ticks
 			}
 		}
 	}
