@@ -89,7 +89,7 @@ func (d *detector) addInterval(settings *settings, ended *interval, elapsed, nex
 // router among several distorts it.
 func (d *detector) estimateCapacity(settings *settings) float64 {
 	switch {
-	case settings.isEager:
+	case settings.isUplink:
 		return min(d.recentRate, max(capacityHeadroom*d.usualRate, d.carriedRate))
 	case settings.areCPUsFull: // They were full before the load rose.
 		return min(d.usualRate, max(d.recentRate, d.carriedRate))

@@ -25,7 +25,7 @@ const (
 	minFullCPUHeadroom = 0.75
 	// While less than minRateShare of the estimate is admitted, the delay says nothing about the estimate.
 	minRateShare = 0.1
-	// minRate, in calls per second, is one call per interval. Admitted calls and background work are never refused below it.
+	// minRate, in calls per second, is one call per interval. Admitted calls are never refused below it, nor is background work by a limiter of CPUs.
 	minRate = float64(time.Second / timing.AdmissionInterval)
 	// minSharedCapacity bounds the estimate of a limiter that is one of many before a bottleneck. With minRate, 1,000 portals
 	// would admit more than the design load.
@@ -83,8 +83,8 @@ type settings struct {
 	maxJitter time.Duration
 	// minCapacity bounds the capacity estimate.
 	minCapacity float64
-	// isEager is set if the resource has no room to wait and see whether a backlog drains.
-	isEager bool
+	// isUplink is set for an uplink, which has no room to wait and see whether a backlog drains.
+	isUplink bool
 	// areCPUsFull is set while the router's CPUs have no idle time.
 	areCPUsFull bool
 	// isLastResort is set if other limiters refuse on behalf of the resource first.
@@ -96,7 +96,7 @@ type settings struct {
 // getDetectionTime returns for how long an intolerable delay may stand.
 func (s *settings) getDetectionTime(delay time.Duration) time.Duration {
 	switch {
-	case s.isEager || s.areCPUsFull:
+	case s.isUplink || s.areCPUsFull:
 		return timing.EagerDetectionTime
 	case delay >= timing.MaxStallDelay:
 		return timing.LongDelayDetectionTime
@@ -155,7 +155,7 @@ func NewLastResortLimiter(target time.Duration) *Limiter {
 // newUplinkLimiter returns a limiter for the delay of an uplink. It starts early, because the buffer of a network is too short to
 // wait in. Its target does not rise for logins, because calls share their delay.
 func newUplinkLimiter() *Limiter {
-	return &Limiter{settings: settings{target: timing.UplinkAdmissionTarget, maxJitter: timing.AdmissionTolerance, minCapacity: minRate, isEager: true}}
+	return &Limiter{settings: settings{target: timing.UplinkAdmissionTarget, maxJitter: timing.AdmissionTolerance, minCapacity: minRate, isUplink: true}}
 }
 
 // SetCPUsFull makes the limiter start early while the router's CPUs have no idle time. They cannot drain a backlog, and its retransmissions would add to it.
@@ -222,6 +222,8 @@ func (l *Limiter) takeTokens(now clock.Time, request Request) bool {
 	minPriorityRate := minRate
 	if request.Priority == wire.PriorityNewCall {
 		minPriorityRate = l.getMinRate()
+	} else if request.Priority == wire.PriorityBackground && l.isUplink {
+		minPriorityRate = 0 // Logins have their share. A floor at each of a region's gates would admit most of a storm.
 	}
 	l.tokens = min(l.tokens+l.rate*now.Sub(l.refillTime).Seconds(), bucketHeadroom*depth)
 	l.refillTime = now

@@ -35,10 +35,12 @@ func (q *RetryQueue) NewRefusal(now clock.Time, serviceInterval time.Duration) w
 	return wire.Refusal{Reason: wire.ReasonOverload, RetryAfter: q.endTime.Sub(now)}
 }
 
-// getUrgency rises from 0 to 1 with the duration of the present overload, which bounds the longest wait, and sooner with a long queue.
+// getUrgency is 0 for the first half of timing.LoginYieldTime, and then rises to 1. It follows the duration of the present overload, which
+// bounds the longest wait, and rises sooner with a long queue.
 func (q *RetryQueue) getUrgency(now clock.Time) float64 {
 	if q.endTime == 0 || now.Sub(q.endTime) > timing.AdmissionHold {
 		return 0
 	}
-	return min(max(now.Sub(q.startTime).Seconds()/timing.LoginYieldTime.Seconds(), q.endTime.Sub(now).Seconds()/timing.LoginYieldWait.Seconds()), 1)
+	progress := max(now.Sub(q.startTime).Seconds()/timing.LoginYieldTime.Seconds(), q.endTime.Sub(now).Seconds()/timing.LoginYieldWait.Seconds())
+	return min(max(2*progress-1, 0), 1)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
@@ -77,4 +78,35 @@ func TestLoginsWithinTheirShareYieldToCallsAtThePeakOfAStorm(t *testing.T) {
 	require.Zero(t, u.refusedCallCount)
 	require.Less(t, u.maxLoginWait, 45*time.Second)
 	require.Empty(t, u.logins)
+}
+
+// A region's storm is divided among all pairs of a relay and a spine group, so one gate may get few logins.
+func TestLoginsKeepOnlyTheirLeastShareDuringTheFirstSecondsOfAQueue(t *testing.T) {
+	for name, callInterval := range map[string]time.Duration{"busy gate": 40 * time.Millisecond, "one of many gates": 200 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			u := &bufferedUplink{uplinkLoad: newUplinkLoad(t)}
+			// offerLoad offers three logins for each call, which is a third of the cost, and returns their share of the admitted cost.
+			offerLoad := func(duration time.Duration) float64 {
+				admittedCount := 0
+				for range duration / callInterval {
+					u.now = u.now.Add(callInterval)
+					_, isAdmitted := u.offerFrame(wire.ClassInvite)
+					require.True(t, isAdmitted)
+					for range 3 {
+						if _, isAdmitted := u.offerFrame(wire.ClassRegister); isAdmitted {
+							admittedCount++
+						}
+					}
+				}
+				loginCost := float64(admittedCount) / 6
+				return loginCost / (loginCost + float64(duration/callInterval))
+			}
+			offerLoad(15 * time.Second)
+			u.queue = 150 * time.Millisecond
+			offerLoad(3 * time.Second)
+			require.InDelta(t, 0.05, offerLoad(15*time.Second), 0.03)
+			offerLoad(timing.LoginYieldTime)
+			require.Greater(t, offerLoad(5*time.Second), 0.27, "the logins have waited long enough for their whole share")
+		})
+	}
 }

@@ -51,9 +51,9 @@ const (
 	CallBaselinePeriod = 5 * time.Second
 	CallBaselineLag    = 3 * time.Second
 	// Logins get their whole share of a full uplink once they have been refused for LoginYieldTime, or are told to wait for LoginYieldWait.
-	// Their real wait is then about twice that, because retries are overbooked.
+	// Their real wait is then up to twice that, because retries are overbooked. Their share starts to grow at half of either time.
 	LoginYieldTime = 40 * time.Second
-	LoginYieldWait = 10 * time.Second
+	LoginYieldWait = 20 * time.Second
 	// SpeculationPeriod is the age of a message up to which its retransmissions are speculative.
 	SpeculationPeriod = 2 * time.Second
 	// MaxSpeculativeQueueDelay is the uplink's queue beyond which a relay drops those. A wake's response then misses its
