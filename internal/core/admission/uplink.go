@@ -7,6 +7,7 @@ import (
 
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
@@ -19,6 +20,10 @@ const uplinkOverbooking = 2.5
 
 // minLoginShare of the new work is what logins keep of a full uplink before they have waited.
 const minLoginShare = 0.05
+
+// maxLoginQueueDelay is the queue in the network beyond which logins keep only minLoginShare. It is below timing.AdmissionTolerance, from
+// which a lasting queue counts as another flow's.
+const maxLoginQueueDelay = 2 * timing.UplinkAdmissionTarget
 
 // UplinkGate admits the work that a router sends across its region's uplink.
 //
@@ -115,6 +120,10 @@ func (g *UplinkGate) getLoginUrgency(now clock.Time) float64 {
 func (g *UplinkGate) admitByQueue(now clock.Time, request Request) bool {
 	delay := g.GetQueueDelay()
 	g.baseline.update(now)
+	// The calls of the baseline make no room, so a larger share would only overflow the queue.
+	if delay > maxLoginQueueDelay && !g.hasStandingQueue() {
+		request.BackgroundShare = minLoginShare
+	}
 	switch {
 	case g.queueLimiter.Admit(now, delay, request):
 		return true

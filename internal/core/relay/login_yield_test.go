@@ -81,7 +81,7 @@ func TestLoginsWithinTheirShareYieldToCallsAtThePeakOfAStorm(t *testing.T) {
 }
 
 // A region's storm is divided among all pairs of a relay and a spine group, so one gate may get few logins.
-func TestLoginsKeepOnlyTheirLeastShareDuringTheFirstSecondsOfAQueue(t *testing.T) {
+func TestLoginsKeepOnlyTheirLeastShareBehindALongQueue(t *testing.T) {
 	for name, callInterval := range map[string]time.Duration{"busy gate": 40 * time.Millisecond, "one of many gates": 200 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			u := &bufferedUplink{uplinkLoad: newUplinkLoad(t)}
@@ -106,6 +106,8 @@ func TestLoginsKeepOnlyTheirLeastShareDuringTheFirstSecondsOfAQueue(t *testing.T
 			offerLoad(3 * time.Second)
 			require.InDelta(t, 0.05, offerLoad(15*time.Second), 0.03)
 			offerLoad(timing.LoginYieldTime)
+			require.InDelta(t, 0.05, offerLoad(5*time.Second), 0.03, "a larger share would overflow the queue")
+			u.queue = 2 * timing.UplinkAdmissionTarget
 			require.Greater(t, offerLoad(5*time.Second), 0.27, "the logins have waited long enough for their whole share")
 		})
 	}
