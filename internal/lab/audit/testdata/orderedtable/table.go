@@ -16,6 +16,7 @@ type table struct {
 	indexes           map[access.AttachmentID]uint32
 	freeIndexes       []uint32
 	unregisteredCount int
+	neighborRequests  neighborRequests
 	evictionIndex     uint32
 	random            *crypt.Random
 }
