@@ -349,10 +349,19 @@ func (s *Sockets) trackProbe(ctx context.Context, id access.AttachmentID, handle
 	})
 }
 
-func (s *Sockets) completeProbe(packet *access.Packet, _ []byte) {
+// completeProbe passes a reply that no search awaits to Config.HandlePacket, because the phone also probes portals by itself.
+func (s *Sockets) completeProbe(packet *access.Packet, data []byte) {
+	if !s.completeSearchProbe(packet) && s.config.HandlePacket != nil {
+		s.config.HandlePacket(data)
+	}
+}
+
+func (s *Sockets) completeSearchProbe(packet *access.Packet) (isTracked bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if handleReply := s.probes[packet.ID]; handleReply != nil {
+	handleReply, isTracked := s.probes[packet.ID]
+	if isTracked {
 		handleReply(packet)
 	}
+	return isTracked
 }

@@ -38,8 +38,8 @@ type Config struct {
 	DialContext  func(ctx context.Context, network, address string) (net.Conn, error)
 	// Resolver discovers the NAT64 prefix of a network without IPv4. If it is nil, none is used.
 	Resolver *net.Resolver
-	// HandlePacket receives every packet except the replies to a search's probes.
-	// packet is valid only during the call.
+	// HandlePacket receives every packet except the replies to the probes of a running search.
+	// packet is valid only during the call. It may be nil if the Sockets only search.
 	HandlePacket func(packet []byte)
 	// HandleDisconnect reports that a WebSocket which had worked is closed or replaced.
 	HandleDisconnect func(portal topology.RouterID)
@@ -213,7 +213,7 @@ func (s *Sockets) receiveDatagrams(socket net.PacketConn, handleProbeReply probe
 	}
 }
 
-// dispatchPacket reports whether data went to Config.HandlePacket.
+// dispatchPacket reports whether data is a packet of an attachment.
 func (s *Sockets) dispatchPacket(data []byte, handleProbeReply probeReplyHandler) bool {
 	var packet access.Packet
 	switch {
