@@ -51,6 +51,8 @@ type Status struct {
 	Cut Cut
 	// IsLinkTooSlow is set while a round trip to the portals takes more than 3.5 s. Calls may then fail.
 	IsLinkTooSlow bool
+	// IsWakeDelayed is set while a wake waits because of a cut or an overload. [Phone.Resume] and [Phone.Dial] end that wait.
+	IsWakeDelayed bool
 	// IsSubscriptionPending is set until the network holds the latest push subscription.
 	IsSubscriptionPending bool
 	// IsSubscriptionGone is set if the push service has ended the subscription, or the network has lost one that an
@@ -121,6 +123,7 @@ func (p *Phone) deriveStatus() Status {
 		return status
 	}
 	status.IsLinkTooSlow, status.MembershipExpiry = p.core.IsLinkTooSlow(), p.renewal.expiryWarning
+	status.IsWakeDelayed = p.core.IsWakeDelayed()
 	status.IsSubscriptionPending, status.IsSubscriptionGone = p.core.IsSubscriptionPending(), p.core.IsSubscriptionGone()
 	status.Err, status.Cut = p.searchError, p.deriveCut(errors.Is(p.searchError, ErrRegionIsolated))
 	if status.Err == nil && p.core.NeedsUpgrade() {

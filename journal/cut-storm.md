@@ -40,6 +40,7 @@ The phones' delay alone cannot fit every uplink, because a phone does not know t
 | --- | --- |
 | A lowest rate of logins that doubles every 12 s, so that a foreign queue cannot starve them | It overtook an uplink of 250 kbit/s after 20 s, and 12 of 60 calls were late. The pacing now ends if its lowest rate does not drain the queue. |
 | The backoff of 30 s for a CANCEL by identity too | Its round of four transmissions then kept a regional caller awake for a minute. It now has one transmission in a cut. |
+| The same delay for hang-ups, with which the figures on this page were measured | [Their peers stayed busy](bugs/delays-after-a-repair.md) for up to 30 s. |
 | The same delay for hang-ups in a region without a home | After the outage of 40 s in `reconnection.toml`, 54 hang-ups took over a minute. Their time counts from the repair only in a cut. |
 | Start the gates' own limiter at its floor | It shares a rate between calls and logins, and starts only at a queue of 70 ms, at which the regional lighthouses refuse calls too. |
 | Return a caller whose wake a cut has stopped to its suspension | It would never search, and so never leave a region whose routers alone are cut off. |
@@ -63,7 +64,7 @@ Neither run of `country-cut-share.toml` is valid: its simulator started 5 to 15%
 ## What remains
 
 Logins now wait for spare capacity. In that workload the slowest, which started with the cut, completes about 48 s after the repair. That was 52 s before, and is 36 s with only the phones' backoff, which costs calls.
-Phones of earlier releases still send their hang-ups and wakes at the notice, and so do all phones their hang-ups in a region without a home.
+Phones of earlier releases still send their wakes at the notice, and so do all phones their hang-ups.
 
 **The run on two CPUs did not stay recovered.** A shortage of CPU time 24 s after the repair overflowed the inbound uplink, which the returning phones kept 90% full. The spines' links then held their rates at about 75% of the capacity
 for the remaining 25 s, and a third of the calls across the border were late. I did not find out why those limits did not grow. The outbound direction was nearly full meanwhile, and its queue is part of their round trip.

@@ -77,9 +77,10 @@ func Run(ctx context.Context, config Config, input LineReader) error {
 			break // The phone has closed itself.
 		}
 		s.reportCalls()
-		// Commands wait for a login, so that a script need not, but not for a network that is down.
+		// Commands wait for a login, so that a script need not, but not for a network that is down, or for a delay that a command ends.
 		readyLines := lines
-		if s.isInputPaused && s.status.Cut != client.CutFromOwnHome && !errors.Is(s.status.Err, client.ErrUnreachable) && !errors.Is(s.status.Err, client.ErrUpgradeRequired) {
+		isNetworkDown := s.status.Cut == client.CutFromOwnHome || errors.Is(s.status.Err, client.ErrUnreachable) || errors.Is(s.status.Err, client.ErrUpgradeRequired)
+		if s.isInputPaused && !isNetworkDown && !s.status.IsWakeDelayed {
 			readyLines = nil
 		}
 		select {

@@ -5,12 +5,13 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // A phone repeats a message that a cut stops only every timing.CutRetryInterval. At the repair, all phones of a region have such
-// messages, and no router may refuse those of a call. Each therefore leaves after a random delay. See journal/cut-storm.md.
+// messages, and no router may refuse those of a call. Those for which nobody waits therefore leave after a random delay. See journal/cut-storm.md.
 //
 // The portals of a region without a home report only their isolation. Just the registration then backs off, because the minute of a
 // hang-up counts from the repair only in a cut.
@@ -55,12 +56,23 @@ func (v *portalConnections) backOffForCut(now clock.Time, r *retransmitter) {
 	r.timer = now.Add(v.phone.host.drawInterval(timing.Schedule{timing.CutRetryInterval}, 1))
 }
 
-// backOffRequestForCut also makes a wake background work. The lighthouses push to the phone until its commit, and
-// a push or a call continues it at once, as after a refusal.
+// isWakingWithPush reports whether the lighthouses push to the phone until the commit of its wake.
+func (g *registration) isWakingWithPush() bool {
+	h := g.pushState
+	return g.isWaking() && !g.login.takeover && h != nil && h.tokenID != 0 && h.upload == nil && !h.isGone
+}
+
+// IsWakeDelayed reports whether the phone's wake waits for its delay after a repair, or with the logins. HandlePush and Call end that wait.
+func (p *Phone) IsWakeDelayed() bool {
+	g := &p.registration
+	return g.isWakingWithPush() && g.request != nil && (g.request.isDelayed || g.refusalCount >= maxUrgentRefusalCount)
+}
+
+// backOffRequestForCut also makes a wake background work if a push continues it at once, as after a refusal.
 func (g *registration) backOffRequestForCut(now clock.Time) {
 	g.phone.visit.backOffForCut(now, &g.request.retransmitter)
 	g.request.isRefused = !g.request.isCommitted
-	if g.isWaking() {
+	if g.isWakingWithPush() {
 		g.login.isForCall, g.refusalCount = false, max(g.refusalCount, maxUrgentRefusalCount)
 	}
 }
@@ -106,8 +118,8 @@ func (g *registration) resumeAfterRepair(now clock.Time) {
 	p := g.phone
 	switch r := g.request; {
 	case r == nil || r.isPaused:
-	case (g.isWaking() || r.isCommitted) && !p.calls.hasAttempt():
-		r.timer = p.drawRepairTime(now, r.startTime)
+	case (g.isWakingWithPush() || r.isCommitted && g.mayRing(g.tenure)) && !p.calls.hasAttempt():
+		r.timer, r.isDelayed = p.drawRepairTime(now, r.startTime), !r.isCommitted
 	default:
 		r.timer = min(r.timer, now)
 	}
@@ -119,7 +131,8 @@ func (g *registration) resumeAfterRepair(now clock.Time) {
 	}
 }
 
-// resumeEndsAfterRepair starts a new round for each end that has no receipt.
+// resumeEndsAfterRepair starts a new round for each end that has no receipt. It delays only the CANCEL of an attempt without a response,
+// because any other peer stays busy until the end arrives.
 func (p *Phone) resumeEndsAfterRepair(now clock.Time, wasAwaitingRepair bool) {
 	for _, e := range p.outbox.entries {
 		isWithinHome := !wasAwaitingRepair && e.kind != 0 && e.peer.Home == p.GetHome()
@@ -127,6 +140,13 @@ func (p *Phone) resumeEndsAfterRepair(now clock.Time, wasAwaitingRepair bool) {
 			continue
 		}
 		e.roundDeadline, e.isFirstRound = 0, true
-		e.restart(p.drawRepairTime(now, e.startTime))
+		if !signaling.IsCancelBody(e.body) || p.isLogoutDeferred() || p.registration.login.isShuttingDown {
+			e.restart(now)
+		} else {
+			e.restart(p.drawRepairTime(now, e.startTime))
+		}
 	}
 }
+
+// isDelayed reports whether the round of resumeEndsAfterRepair has yet to start.
+func (e *outgoingEnd) isDelayed(now clock.Time) bool { return e.isTransmitting() && e.startTime > now }

@@ -71,7 +71,7 @@ func (g *registration) expediteWake(now clock.Time) {
 			a.timer = now
 		}
 	}
-	if g.request != nil && g.request.isRefused {
+	if g.request != nil && (g.request.isRefused || g.request.isDelayed) {
 		g.request.timer = now
 	}
 	g.login.isDeferred = false

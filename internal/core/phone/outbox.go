@@ -185,10 +185,10 @@ func (p *Phone) resumeEnds(now clock.Time) {
 	}
 }
 
-// startSpeculativeEnds precedes the phone's departure, after which it could respond to no callee.
-func (p *Phone) startSpeculativeEnds(now clock.Time) {
+// startPendingEnds starts the speculative and the delayed ends. It precedes the phone's departure, after which it could respond to no peer.
+func (p *Phone) startPendingEnds(now clock.Time) {
 	for _, e := range p.outbox.entries {
-		if e.isSpeculative && e.isFirstRound && !e.isTransmitting() {
+		if e.isSpeculative && e.isFirstRound && !e.isTransmitting() || e.isDelayed(now) {
 			e.restart(now)
 		}
 	}
@@ -212,7 +212,7 @@ func (p *Phone) expediteEnds(now clock.Time) {
 // The peer of a restored entry cannot be screened, and so gets no response.
 func (p *Phone) resumeEndForPeer(now clock.Time, prefix signaling.CallPrefix, delivery *signaling.Delivery) {
 	for _, e := range p.outbox.entries {
-		if !e.hasDeliveredPrefix(prefix) || e.isTransmitting() || e.kind == 0 || p.isPeerIgnored(e.side, e.peer) {
+		if !e.hasDeliveredPrefix(prefix) || e.isTransmitting() && !e.isDelayed(now) || e.kind == 0 || p.isPeerIgnored(e.side, e.peer) {
 			continue
 		}
 		if e.isSpeculative {

@@ -38,6 +38,8 @@ type request struct {
 	isOutdated bool
 	// isRefused is set while the request waits out a refusal, and isPrompted once recordCommitted acted.
 	isRefused, isPrompted bool
+	// isDelayed is set from the repair of a cut until the next transmission of a wake's request.
+	isDelayed bool
 	// isDenied is set after a denial that is not final. The retry is a new request, which has the current certificate.
 	isDenied bool
 	// isKeyRequest is signaling.Registration.IsKeyRequest. needsOtherGroup is set once the group that it drew cannot help.
@@ -253,7 +255,7 @@ func (g *registration) startRequestTransmission(now clock.Time, usable attachmen
 	if g.state == StateLoggingIn && g.login.takeover {
 		g.takeoverExpiry = now.Add(clock.Stretch(timing.MaxFrameLifetime))
 	}
-	r.isRefused, r.unansweredCount = false, incrementSaturating(r.unansweredCount)
+	r.isRefused, r.isDelayed, r.unansweredCount = false, false, incrementSaturating(r.unansweredCount)
 	via := g.phone.visit.startTransmission(now, &r.retransmitter, usable, schedule)
 	via.priority, g.login.unrefusedCount = g.getRequestPriority(), incrementSaturating(g.login.unrefusedCount)
 	via.flags = via.flags.With(wire.FlagDeferrable, r.isCommitted && g.mayRing(g.tenure))

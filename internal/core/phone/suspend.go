@@ -38,7 +38,7 @@ func (p *Phone) Suspend(now clock.Time, subscription push.Subscription) error {
 	g.state, h.retransmitter = StateSuspending, retransmitter{timer: now}
 	h.awaitsReceipts, h.hasFetched = true, false
 	calls.incoming.FlushAcknowledgments(signaling.MaxSuspensionCalls)
-	p.startSpeculativeEnds(now)
+	p.startPendingEnds(now)
 	p.Advance(now)
 	return nil
 }

@@ -84,7 +84,7 @@ func (p *Phone) EndCalls(now clock.Time, reason Reason) {
 			c.terminate(now, reason)
 		}
 	}
-	p.startSpeculativeEnds(now)
+	p.startPendingEnds(now)
 	t.incoming.FlushAcknowledgments(0)
 	t.advanceInbox(now)
 }

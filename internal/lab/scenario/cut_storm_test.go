@@ -104,16 +104,12 @@ func TestWakeThatWaitsAfterARepairRingsAndDials(t *testing.T) {
 	}
 }
 
-func TestHangupsAreSpreadAfterARepair(t *testing.T) {
+func TestHangupsArriveAtTheNoticeOfARepair(t *testing.T) {
 	t.Parallel()
 	const callCount = 24
-	for _, test := range []struct {
-		cutDuration time.Duration
-		// lastTime bounds the time from the repair to the last hang-up, and minSpread that from the first hang-up to the last.
-		lastTime, minSpread time.Duration
-	}{{10 * time.Second, 30 * time.Second, 0}, {70 * time.Second, time.Minute, 15 * time.Second}} {
+	for _, cutDuration := range []time.Duration{10 * time.Second, 70 * time.Second} {
 		for _, kind := range []member{atHome, globalInside} {
-			t.Run(fmt.Sprint(kind, " during ", test.cutDuration), func(t *testing.T) {
+			t.Run(fmt.Sprint(kind, " during ", cutDuration), func(t *testing.T) {
 				t.Parallel()
 				network := startHomes(t, newHomesConfig())
 				var calls []*simnet.Call
@@ -125,17 +121,12 @@ func TestHangupsAreSpreadAfterARepair(t *testing.T) {
 				for _, call := range calls {
 					require.NoError(t, call.Hangup(phone.SideCaller))
 				}
-				network.Run(test.cutDuration - 5*time.Second)
+				network.Run(cutDuration - 5*time.Second)
 				cut.Repair()
-				repairTime := network.GetTime()
-				network.WaitUntil(func() bool { return slices.ContainsFunc(calls, (*simnet.Call).HasEnded) })
-				firstTime := network.GetTime()
+				network.Run(timing.RepairDetectionTime + timing.NoticePeriod)
 				for _, call := range calls {
-					network.WaitUntil(call.HasEnded)
-					require.Equal(t, phone.ReasonPeerHangup, call.EndReasons[phone.SideCallee])
+					require.Equal(t, phone.ReasonPeerHangup, call.EndReasons[phone.SideCallee], "%s", call)
 				}
-				require.GreaterOrEqual(t, network.GetTime()-firstTime, test.minSpread)
-				require.LessOrEqual(t, network.GetTime()-repairTime, test.lastTime)
 			})
 		}
 	}

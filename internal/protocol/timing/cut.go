@@ -32,7 +32,7 @@ const (
 	// CutRetryInterval, ± 25%, separates the transmissions of a message that a cut stops. The portals announce the repair, so they
 	// matter only if those notices are lost.
 	CutRetryInterval = 30 * time.Second
-	// RepairSpread bounds the random delay of such a message after that notice. With NoticePeriod, it leaves a hang-up a third of its minute for retransmissions.
+	// RepairSpread bounds the random delay of such a message after that notice. A hang-up has no such delay.
 	RepairSpread = 30 * time.Second
 	// RepairDetectionTime covers the time from the repair of a region's border until its portals reach a spine.
 	RepairDetectionTime = LinkConnectTimeout + 3*HealthInterval
