@@ -27,7 +27,7 @@ type Job interface {
 // SetWorker must be called before the first Connect.
 func (m *Mesh) SetWorker(worker Worker) { m.worker = worker }
 
-// startJob offers the worker the frame in b, which p has sent.
+// startJob offers the worker the frame in b, which p has sent. Only a control frame has several buffers in an input queue.
 func (m *Mesh) startJob(p *peer, b *buffer) {
 	if m.worker != nil && b.class != wire.ClassControl {
 		b.job = m.worker.StartJob(node.Frame{From: p.router, Class: b.class, Deadline: b.deadline, Payload: b.getPayload()})
