@@ -79,6 +79,17 @@ func (g *UplinkGate) GetQueueDelay() time.Duration {
 	return samples[(len(samples)-1)/2]
 }
 
+// GetJitter returns the mean node.Peer.PathJitter of the neighbors that GetQueueDelay measures.
+func (g *UplinkGate) GetJitter() time.Duration {
+	var total, usedCount time.Duration
+	for _, id := range g.neighbors {
+		if peer := g.network.GetPeer(id); g.isUsed(peer) {
+			total, usedCount = total+peer.PathJitter, usedCount+1
+		}
+	}
+	return total / max(usedCount, 1)
+}
+
 // hasStandingQueue reports whether most neighbors are behind a queue that refusals have not drained.
 func (g *UplinkGate) hasStandingQueue() bool {
 	usedCount, standingCount := 0, 0

@@ -244,8 +244,8 @@ func (m *Mesh) GetPeer(id topology.RouterID) node.Peer {
 		Status: status, Connected: true, StartTime: max(p.peerClock.GetStartTime(), m.provenStopTime), Healthy: !p.suspected && !isQuarantined && m.now >= p.notices.receivedEndTime,
 		Stalling: p.delays[delayStall] > timing.LinkSlownessTolerance, QueueDelay: p.delays[delayQueue],
 		SendDelay: p.getSendDelay(m.now), ReceiveDelay: p.delays[delaySend], PathDelay: p.roundTrip.getSettledPathDelay(),
-		HasStandingQueue: p.roundTrip.hasStandingQueue(),
-		LossRate:         p.getLossRate(), IsTooNarrow: p.isTooNarrow(), ConfirmationTime: p.peerClock.GetConfirmationTime(),
+		HasStandingQueue: p.roundTrip.hasStandingQueue(), PathJitter: p.roundTrip.jitter,
+		LossRate: p.getLossRate(), IsTooNarrow: p.isTooNarrow(), ConfirmationTime: p.peerClock.GetConfirmationTime(),
 		PathCost: p.getPathCost(), IsQuarantined: isQuarantined, LocalStop: p.localStop,
 	}
 }

@@ -73,6 +73,8 @@ type Peer struct {
 	// HasStandingQueue is set for timing.StandingQueueMemory after such a delay has lasted for timing.StandingQueueTime without
 	// congesting the link. PathDelay then starts again from zero.
 	HasStandingQueue bool
+	// PathJitter is the mean difference of consecutive round trips. Without any queue, PathDelay is about twice as much.
+	PathJitter time.Duration
 	// PathCost is the round trip to the neighbor, with a penalty for loss.
 	PathCost time.Duration
 	// LossRate is the recent share of this router's packets that did not reach the neighbor.

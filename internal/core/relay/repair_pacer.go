@@ -17,6 +17,10 @@ const (
 	// The rate changes by one of these factors in each timing.RepairPacingInterval. It doubles in a second, so it exceeds
 	// the spare capacity by a fifth when the queue shows.
 	rateIncreaseFactor, rateDecreaseFactor = 1.2, 0.75
+	// jitterFactor times the jitter is the delay of an uplink without a queue. See node.Peer.PathJitter.
+	jitterFactor = 2
+	// slowIncreaseFactor applies to a delay that jitter may explain. It may also be a queue, which causes jitter on a thin uplink.
+	slowIncreaseFactor = 1.05
 )
 
 // repairPacer gives the logins that have waited for the end of a cut only the spare capacity of the uplink. The uplink's gates would
@@ -48,7 +52,7 @@ func (p *repairPacer) recordHealth(now clock.Time, reachesCore bool) {
 		p.resetRate()
 	}
 	switch {
-	case p.rate == 0 || p.hasStandingQueue() || now.Sub(p.cutEndTime) >= timing.RepairPacingHold && !isRefusing:
+	case p.rate == 0 || p.hasStandingQueue() || now.Sub(p.cutEndTime) >= timing.RepairPacingTimeout:
 		*p = repairPacer{cutStartTime: p.cutStartTime}
 	case now.Sub(p.refillTime) >= timing.AdmissionMemory:
 		p.resetRate()
@@ -72,15 +76,16 @@ func (r *Relay) admitAfterRepair(now clock.Time, spineGroup topology.GroupID, re
 	if request.Priority != wire.PriorityBackground || r.homeDelays.spineHomes[spineGroup].IsRegional() {
 		return wire.Refusal{}, true
 	}
-	return r.repairPacer.admit(now, r.uplinkGates[spineGroup].GetQueueDelay())
+	gate := r.uplinkGates[spineGroup]
+	return r.repairPacer.admit(now, gate.GetQueueDelay(), gate.GetJitter())
 }
 
-// admit decides on one login. delay is that of the uplink's queue.
-func (p *repairPacer) admit(now clock.Time, delay time.Duration) (wire.Refusal, bool) {
+// admit decides on one login. delay and jitter are the uplink's.
+func (p *repairPacer) admit(now clock.Time, delay, jitter time.Duration) (wire.Refusal, bool) {
 	if p.rate == 0 {
 		return wire.Refusal{}, true
 	}
-	p.adjustRate(now, delay)
+	p.adjustRate(now, delay, jitter)
 	p.tokens = min(p.tokens+p.rate*now.Sub(p.refillTime).Seconds(), minBurst+p.rate*timing.AdmissionInterval.Seconds())
 	p.refillTime = now
 	if p.tokens < 1 {
@@ -92,18 +97,26 @@ func (p *repairPacer) admit(now clock.Time, delay time.Duration) (wire.Refusal, 
 }
 
 // adjustRate takes a sample of the uplink's queue.
-func (p *repairPacer) adjustRate(now clock.Time, delay time.Duration) {
+func (p *repairPacer) adjustRate(now clock.Time, delay, jitter time.Duration) {
 	p.minDelay = min(p.minDelay, delay)
 	if now.Sub(p.intervalStart) < timing.RepairPacingInterval {
 		return
 	}
-	if p.minDelay > timing.RepairQueueTarget {
+	if p.minDelay > max(timing.RepairQueueTarget, jitterFactor*jitter) {
 		p.rate = max(p.rate*rateDecreaseFactor, minLoginRate)
 	} else {
 		p.drainTime = now
 		if p.refusalTime != 0 && p.refusalTime >= p.intervalStart {
-			p.rate *= rateIncreaseFactor
+			p.rate *= getIncreaseFactor(p.minDelay)
 		}
 	}
 	p.intervalStart, p.minDelay = now, delay
+}
+
+// getIncreaseFactor returns the growth of the rate after an interval whose minDelay shows no evident queue.
+func getIncreaseFactor(minDelay time.Duration) float64 {
+	if minDelay > timing.RepairQueueTarget {
+		return slowIncreaseFactor
+	}
+	return rateIncreaseFactor
 }

@@ -10,10 +10,11 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-// pacerFixture is a repairPacer and its clock.
+// pacerFixture is a repairPacer with its clock and its uplink's jitter.
 type pacerFixture struct {
 	repairPacer
-	now clock.Time
+	now    clock.Time
+	jitter time.Duration
 }
 
 func newRepairedPacer(cutDuration time.Duration) *pacerFixture {
@@ -30,7 +31,7 @@ func (f *pacerFixture) offerLogins(duration time.Duration, requestCount int, que
 	for range duration / time.Second {
 		admittedCount = 0
 		for index := range requestCount {
-			if _, isAdmitted := f.admit(f.now.Add(time.Second*time.Duration(index)/time.Duration(requestCount)), queueDelay); isAdmitted {
+			if _, isAdmitted := f.admit(f.now.Add(time.Second*time.Duration(index)/time.Duration(requestCount)), queueDelay, f.jitter); isAdmitted {
 				admittedCount++
 			}
 		}
@@ -61,6 +62,25 @@ func TestPacerErasesTheTimesOfRequests(t *testing.T) {
 	used.offerLogins(9*time.Second, 0, 0)
 	unused.offerLogins(12*time.Second, 0, 0)
 	require.Equal(t, unused, used)
-	used.offerLogins(timing.RepairPacingHold, 0, 0)
+	used.offerLogins(timing.RepairPacingTimeout, 0, 0)
 	require.Zero(t, used.repairPacer)
+}
+
+// Each second without a queue keeps the queue from counting as standing.
+func TestPacingTimesOutDespiteAnIntermittentQueue(t *testing.T) {
+	const period = 5 * time.Second
+	f := newRepairedPacer(time.Minute)
+	for range timing.RepairPacingTimeout / period {
+		f.offerLogins(time.Second, 100, 0)
+		require.Less(t, f.offerLogins(period-time.Second, 100, time.Second), 10)
+	}
+	require.Equal(t, 100, f.offerLogins(period, 100, time.Second))
+}
+
+func TestOnlyADelayBeyondTheJitterLowersTheRate(t *testing.T) {
+	f := newRepairedPacer(time.Minute)
+	f.jitter = timing.RepairQueueTarget
+	initialCount := f.offerLogins(4*time.Second, 1000, 0)
+	require.Greater(t, f.offerLogins(4*time.Second, 1000, 2*f.jitter), initialCount)
+	require.Less(t, f.offerLogins(4*time.Second, 1000, 3*f.jitter), initialCount/4)
 }

@@ -40,6 +40,6 @@ const (
 	RepairPacingInterval = 250 * time.Millisecond
 	// RepairQueueTarget is the uplink's queue above which that rate falls. Calls are refused only above UplinkAdmissionTarget.
 	RepairQueueTarget = UplinkAdmissionTarget / 2
-	// RepairPacingHold is the least time for which a relay paces after a repair. Every waiting phone has then sent its request.
-	RepairPacingHold = NoticePeriod + RepairSpread
+	// RepairPacingTimeout ends the pacing whatever the uplink's delay. The login that was refused last then retries within a minute of the repair.
+	RepairPacingTimeout = time.Minute - RepairDetectionTime - 3*MaxOverloadRetryAfter/2 - HealthInterval
 )
