@@ -63,7 +63,7 @@ Neither run of `country-cut-share.toml` is valid: its simulator started 5 to 15%
 
 ## What remains
 
-Logins now wait for spare capacity. In that workload the slowest, which started with the cut, completes about 48 s after the repair. That was 52 s before, and is 36 s with only the phones' backoff, which costs calls.
+Logins now wait for spare capacity, [for about 30 s at most](bugs/jitter-starved-logins-after-a-cut.md). The figures here predate that limit. In that workload the slowest, which started with the cut, completes about 48 s after the repair. That was 52 s before, and is 36 s with only the phones' backoff, which costs calls.
 Phones of earlier releases still send their wakes at the notice, and so do all phones their hang-ups.
 
 **The run on two CPUs did not stay recovered.** A shortage of CPU time 24 s after the repair overflowed the inbound uplink, which the returning phones kept 90% full. The spines' links then held their rates at about 75% of the capacity
