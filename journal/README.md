@@ -260,6 +260,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A displaced device reported a call that its successor had acknowledged](bugs/deferred-report-outlasts-takeover.md)
 - [A deferred ring after a fast wake caused a second push](bugs/deferred-ring-pushes-twice.md)
 - [An invite that was delayed in a burst neither rang nor was shown as missed](bugs/delayed-invite-is-never-shown.md)
+- [Calls waited for a phone's own delay after a repair](bugs/delays-after-a-repair.md)
 - [Outsiders could fill a portal; open: members can crowd out a callee's invites](bugs/denial-of-service.md)
 - [A relay with a detour reported that it reached no spine](bugs/detour-counts-as-isolation.md)
 - [`Dial` failed while an online phone handled a push](bugs/dial-fails-during-wake.md)
@@ -365,6 +366,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [Codes from a clock that was ahead expired late](bugs/issuer-clock-extends-codes.md)
 - [An issuer with a wrong clock signed memberships that outlasted their revocations](bugs/issuer-clock-outlasts-revocation.md)
 - [A restored snapshot of the issuer's disk made spent codes valid](bugs/issuer-disk-snapshot.md)
+- [Jitter starved the logins after a cut](bugs/jitter-starved-logins-after-a-cut.md)
 - [The JSON console ignored a field, and dropped replies at quit](bugs/json-console-commands.md)
 - [Open: a kill just after the profile has recorded a call loses that call](bugs/kill-after-saved-ring-loses-call.md)
 - [A kill after a takeover lost a call](bugs/kill-after-takeover-loses-call.md)
@@ -542,6 +544,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A call that had rung was shown as missed after a logout](bugs/rung-call-shown-as-missed.md)
 - [A running phone kept using a home that its new file revoked](bugs/running-phone-kept-a-revoked-home.md)
 - [The SDK's search loaded the portals of a region that was cut off, and left them at the repair](bugs/sdk-search-during-a-cut.md)
+- [An SDK phone stayed at two portals without relays](bugs/sdk-stayed-at-isolated-portals.md)
 - [Incomplete or escaped SDP skipped the address filter](bugs/sdp-fragment-skips-filter.md)
 - [A softphone's second account ended its outgoing ring](bugs/second-account-ends-attempt.md)
 - [A second bootstrap file erased the portals of the first](bugs/second-bootstrap-file-erased-the-first.md)
