@@ -80,12 +80,13 @@ func (p *Phone) AcknowledgeCallReport(id CallID) error {
 	})
 }
 
-// AcknowledgeDroppedCalls resets Status.DroppedCallCount if it still equals count, the value that the application has shown.
+// AcknowledgeDroppedCalls subtracts count, the value that the application has shown, from Status.DroppedCallCount. Calls that were
+// dropped meanwhile remain. Call it once for each value shown, and then read the status again. It ignores a count above the status's.
 func (p *Phone) AcknowledgeDroppedCalls(count int) error {
 	return p.runStep(func(now clock.Time) error {
-		if uint32(count) == p.reports.droppedCount {
-			p.core.AcknowledgeDroppedReports(now, p.reports.droppedCount)
-			p.reports.droppedCount = 0
+		if count > 0 && uint64(count) <= uint64(p.reports.droppedCount) {
+			p.core.AcknowledgeDroppedReports(now, uint32(count))
+			p.reports.droppedCount -= uint32(count)
 		}
 		return nil
 	})

@@ -60,6 +60,9 @@ func (p *Phone) WaitEvent(timeoutMillis int32) (event *Event, err error) {
 			if event == nil {
 				return client.ErrClosed
 			}
+			if event.Kind == EventStatus { // The count in a queued event may include calls that have been acknowledged since.
+				event.Status.DroppedCallCount = p.GetStatus().DroppedCallCount
+			}
 			p.acknowledgeEvent(event)
 			return nil
 		case <-ctx.Done():

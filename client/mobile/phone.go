@@ -200,7 +200,7 @@ type Status struct {
 	IsSubscriptionGone bool
 	// MembershipExpiry is in Unix seconds, and zero unless the membership ends soon.
 	MembershipExpiry int64
-	// DroppedCallCount is the number of missed calls that have no report. It returns to zero at its acknowledgment.
+	// DroppedCallCount is the number of missed calls that have no report. Each acknowledgment is subtracted from it.
 	DroppedCallCount int32
 	// These are the fields of client.OperatorStatus. They are empty until Phone.SetOperatorState.
 	OperatorHotline, OperatorState, OperatorReason string

@@ -28,7 +28,7 @@ func (p *Phone) AcknowledgeCallReport(id string) error {
 	return addCode(err)
 }
 
-// AcknowledgeDroppedCalls resets Status.DroppedCallCount if it still equals count. It is needed only with
+// AcknowledgeDroppedCalls subtracts count from Status.DroppedCallCount. It is needed only with
 // PhoneOptions.DeferReportAcknowledgment.
 func (p *Phone) AcknowledgeDroppedCalls(count int32) error {
 	return addCode(p.phone.AcknowledgeDroppedCalls(int(count)))

@@ -21,7 +21,7 @@ func (p *Phone) AcknowledgeCall(now clock.Time, id CallID) {
 	}
 }
 
-// AcknowledgeDroppedReports reports that the application has taken the EventDroppedReports with count.
+// AcknowledgeDroppedReports reports that the application has taken count of the calls of the latest EventDroppedReports.
 func (p *Phone) AcknowledgeDroppedReports(now clock.Time, count uint32) {
 	if p.calls.incoming.AcknowledgeDrops(count) {
 		p.submitAcknowledgments(now)

@@ -53,9 +53,12 @@ func (p *Phone) addUnacknowledged(event *Event) {
 }
 
 func (p *Phone) acknowledgeEvents() {
-	for _, event := range p.unacknowledged {
-		if event.Kind == phone.EventDroppedReports {
-			p.core.AcknowledgeDroppedReports(p.readClock(), event.Count)
+	isDropCount := func(event *Event) bool { return event.Kind == phone.EventDroppedReports }
+	for index, event := range p.unacknowledged {
+		if isDropCount(event) {
+			if !slices.ContainsFunc(p.unacknowledged[index+1:], isDropCount) { // A later count includes this one.
+				p.core.AcknowledgeDroppedReports(p.readClock(), event.Count)
+			}
 			continue
 		}
 		p.core.AcknowledgeCall(p.readClock(), event.Call.id)

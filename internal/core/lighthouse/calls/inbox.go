@@ -119,7 +119,7 @@ func (l *Leader) visitChanges(now clock.Time, request *Request, visit func(inbox
 			visit(record, inbox.Change{Operation: inbox.Miss, Record: inbox.Record{Nonce: request.Nonce}})
 		}
 	}
-	if count := request.AcknowledgedDropCount; count != 0 && count == l.Replica.GetDroppedCount(id) {
+	if count := request.AcknowledgedDropCount; count != 0 && count <= l.Replica.GetDroppedCount(id) {
 		if record := l.lookupRecord(id, request.getID()); record.State == signaling.RecordNone {
 			visit(record, inbox.Change{Operation: inbox.AcknowledgeDrops, DropCount: count})
 		}

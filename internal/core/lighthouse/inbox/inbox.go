@@ -36,7 +36,7 @@ type inbox struct {
 	records      []Record
 	retainedIDs  []retainedID
 	lastSequence uint32
-	// droppedCount counts the evicted records of KindCall since the latest AcknowledgeDrops.
+	// droppedCount counts the evicted records of KindCall that no AcknowledgeDrops has covered.
 	droppedCount uint32
 }
 
@@ -128,11 +128,12 @@ func (b *inbox) applyChange(change *LoggedChange) {
 // acknowledgeDrops retains the ID of change, because its repetition would erase as many later drops.
 func (b *inbox) acknowledgeDrops(change *LoggedChange) {
 	index, isRepeated := b.findRetainedID(change.Record.CallID)
-	if isRepeated || b.findRecord(change.Record.CallID) >= 0 || change.DropCount != b.droppedCount {
+	hasRoom := len(b.retainedIDs) < maxRetainedCount
+	if isRepeated || b.findRecord(change.Record.CallID) >= 0 || change.DropCount > b.droppedCount || !hasRoom && change.DropCount < b.droppedCount {
 		return
 	}
-	b.droppedCount = 0
-	if len(b.retainedIDs) < maxRetainedCount {
+	b.droppedCount -= change.DropCount
+	if hasRoom {
 		b.retainedIDs = slices.Insert(b.retainedIDs, index, retainedID{callID: change.Record.CallID, state: signaling.RecordAcknowledged})
 	}
 }

@@ -62,7 +62,7 @@ const (
 	Miss
 	// Acknowledge erases a record but for its call ID.
 	Acknowledge
-	// AcknowledgeDrops resets the count of dropped records if it equals Change.DropCount. Record.CallID names the
+	// AcknowledgeDrops subtracts Change.DropCount from the count of dropped records, unless it exceeds that. Record.CallID names the
 	// acknowledgment, which takes effect once.
 	AcknowledgeDrops
 	operationCount

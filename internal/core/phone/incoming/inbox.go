@@ -11,10 +11,10 @@ import (
 type inbox struct {
 	// cursor is that of the fetch in progress, if isFetching.
 	cursor uint32
-	// reportedDropCount is the count of dropped records that the application has, and acknowledgedDropCount the one that
-	// it has acknowledged. Both return to zero when that is committed.
+	// reportedDropCount is the part of the inbox's count of dropped records that the application has received. Of that, it has
+	// acknowledged acknowledgedDropCount.
 	reportedDropCount, acknowledgedDropCount uint32
-	// isDropCountSent is set once a request has carried acknowledgedDropCount.
+	// isDropCountSent is set while a request that has carried acknowledgedDropCount has no response.
 	isDropCountSent bool
 	// needsFetch starts a fetch from the first record, after the one in progress.
 	isFetching, needsFetch bool
@@ -42,13 +42,21 @@ func (t *Table[Invite]) FlushAcknowledgments(maxCount int) {
 	}
 }
 
-// AcknowledgeDrops records that the application has received count from ReceiveResponse, and reports whether that needs a request.
+// AcknowledgeDrops subtracts count from the result of ReceiveResponse, unless it exceeds that. It reports whether that needs a request.
 func (t *Table[Invite]) AcknowledgeDrops(count uint32) bool {
-	if count == 0 || count > t.inbox.reportedDropCount {
+	if count == 0 || count > t.inbox.reportedDropCount-t.inbox.acknowledgedDropCount {
 		return false
 	}
-	t.inbox.acknowledgedDropCount, t.inbox.isPaused = count, false
+	t.inbox.acknowledgedDropCount += count
+	t.inbox.isPaused = false
 	return true
+}
+
+// subtractDrops removes count acknowledged drops, as the lighthouses do.
+func (b *inbox) subtractDrops(count uint32) {
+	b.reportedDropCount -= count
+	b.acknowledgedDropCount -= count
+	b.isDropCountSent = false
 }
 
 // HasUnconfirmedChanges reports whether a release or an acknowledgment needs a request.
@@ -102,7 +110,8 @@ func (t *Table[Invite]) confirmState(now clock.Time, ids []signaling.CallID, req
 func (t *Table[Invite]) StartRequest(tag uint32) signaling.Submission {
 	if t.inbox.isDropCountSent {
 		// The discarded request may have taken effect, and a new one would then acknowledge later drops. The count is read anew.
-		t.inbox.reportedDropCount, t.inbox.acknowledgedDropCount, t.inbox.needsFetch = 0, 0, true
+		t.inbox.subtractDrops(t.inbox.acknowledgedDropCount)
+		t.inbox.needsFetch = true
 	}
 	t.inbox.isDropCountSent = t.inbox.acknowledgedDropCount != 0
 	request := signaling.Submission{
@@ -122,8 +131,8 @@ func (t *Table[Invite]) StartRequest(tag uint32) signaling.Submission {
 	return request
 }
 
-// ReceiveResponse applies the response to request, except for its record. It returns the count of dropped records if the
-// application must be told of that, and otherwise zero.
+// ReceiveResponse applies the response to request, except for its record. It returns the count of dropped records that the
+// application has not acknowledged if that has risen, and otherwise zero.
 func (t *Table[Invite]) ReceiveResponse(now clock.Time, request *signaling.Submission, response *signaling.Delivery) (droppedCount uint32) {
 	t.ConfirmAcknowledgments(now, request.Acknowledged)
 	t.confirmState(now, request.Released, StateReleasing, StateReleased)
@@ -134,14 +143,12 @@ func (t *Table[Invite]) ReceiveResponse(now clock.Time, request *signaling.Submi
 	if inbox.isFetching {
 		inbox.cursor = response.Cursor
 	}
-	if request.AcknowledgedDropCount != 0 {
-		inbox.reportedDropCount, inbox.acknowledgedDropCount, inbox.isDropCountSent = 0, 0, false
-	}
+	inbox.subtractDrops(request.AcknowledgedDropCount)
 	if response.DroppedCount <= inbox.reportedDropCount {
 		return 0
 	}
 	inbox.reportedDropCount = response.DroppedCount
-	return response.DroppedCount
+	return inbox.reportedDropCount - inbox.acknowledgedDropCount
 }
 
 // ReceiveNotice applies an inbox response that answers no request, except for its record.
