@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
+	"github.com/vanterra/mist/internal/protocol/portallink"
 )
 
 // Errors of [Enroll].
@@ -53,11 +54,14 @@ func EnrollInHome(ctx context.Context, profile *Profile, invitationCode string, 
 	return redeemInvitation(ctx, profile, &phone.Enrollment{Code: &code, Home: code.OfferedHome}, options)
 }
 
-// acceptInvitation returns the code of invitation, and stores its portal link if it has one.
+// acceptInvitation returns the code in invitation, and stores its portal links.
 func (p *Profile) acceptInvitation(invitation string) (enrollment.Code, error) {
-	code, link, err := enrollment.ParseInvitation(invitation)
-	if err == nil && link != nil {
-		err = p.addPortalLink(link)
+	code, link, err := enrollment.FindInvitation(invitation)
+	if err == nil && link != nil { // An invitation of another network must fail, and its link is the trust anchor of a new profile.
+		err = p.AddPortalLink(link.Format())
+	}
+	if err == nil && portallink.CountLinks(invitation) > 1 {
+		err = p.AddPortalLink(invitation)
 	}
 	return code, err
 }

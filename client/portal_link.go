@@ -25,46 +25,52 @@ var (
 // HasPortalLink reports whether text holds a portal link, alone or in an invitation. The link may be damaged.
 func HasPortalLink(text string) bool { return portallink.IsPresent(text) }
 
-// AddPortalLink stores the portal link in text, which may be a whole message or URL. The phone uses its unlisted portals when the
+// AddPortalLink stores the portal links in text, which may be a whole message or URL. The phone uses their unlisted portals when the
 // listed ones fail. A link replaces an older one of the same set of portals, and the profile keeps the 8 that were added last.
 //
-// The link must be signed by the network that the profile trusts. If the profile has no bootstrap file, the link replaces
-// that, and so must come from a trusted source. A phone that runs on a profile directory notices the link within a second.
+// It skips a link that is damaged, or is not signed by the network that the profile trusts, and fails if that leaves none. If the profile
+// has no bootstrap file, the first link replaces that, and so must come from a trusted source. A phone that runs on a profile directory
+// notices the links within a second.
 func (p *Profile) AddPortalLink(text string) error {
-	link, _, err := portallink.Parse(text)
+	matches, err := portallink.ParseAll(text)
 	if err != nil {
 		return err
 	}
-	return p.addPortalLink(link)
+	return p.changeNetworkRecords(func() error { return p.insertPortalLinks(matches) })
 }
 
-func (p *Profile) addPortalLink(link *portallink.Link) error {
-	return p.changeNetworkRecords(func() error { return p.insertPortalLink(link) })
-}
-
-func (p *Profile) insertPortalLink(link *portallink.Link) error {
+func (p *Profile) insertPortalLinks(matches []portallink.Match) error {
 	directory, err := p.readDirectory()
 	if errors.Is(err, ErrNoBootstrap) {
-		directory, err = new(topology.Directory), p.installTrustAnchor(link)
-	} else if err == nil {
-		err = link.CheckSigner(directory.Authorities)
+		if err = p.installTrustAnchor(matches[0].Link); err == nil {
+			directory, err = p.readDirectory()
+		}
 	}
 	if err != nil {
 		return err
+	}
+	firstErr := matches[0].Link.CheckSigner(directory.Authorities)
+	matches = slices.DeleteFunc(matches, func(match portallink.Match) bool { return match.Link.CheckSigner(directory.Authorities) != nil })
+	if len(matches) == 0 {
+		return firstErr
 	}
 	record, err := p.readPortalLinks()
 	if err != nil {
 		return err
 	}
 	links := parsePortalLinks(record)
-	if index := slices.IndexFunc(links, func(stored *portallink.Link) bool { return stored.Set == link.Set }); index >= 0 {
-		// The stored link may be of a network that the profile has left, whose versions are unrelated.
-		if stored := links[index]; stored.Version > link.Version && stored.CheckSigner(directory.Authorities) == nil {
-			link = stored
+	for _, match := range slices.Backward(matches) {
+		link := match.Link
+		if index := slices.IndexFunc(links, func(stored *portallink.Link) bool { return stored.Set == link.Set }); index >= 0 {
+			// The stored link may be of a network that the profile has left, whose versions are unrelated.
+			if stored := links[index]; stored.Version > link.Version && stored.CheckSigner(directory.Authorities) == nil {
+				link = stored
+			}
+			links = slices.Delete(links, index, index+1)
 		}
-		links = slices.Delete(links, index, index+1)
+		links = slices.Insert(links, 0, link)
 	}
-	return p.writePortalLinks(slices.Insert(links, 0, link)[:min(len(links)+1, maxPortalLinkCount)])
+	return p.writePortalLinks(links[:min(len(links), maxPortalLinkCount)])
 }
 
 func (p *Profile) writePortalLinks(links []*portallink.Link) error {

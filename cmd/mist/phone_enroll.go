@@ -30,7 +30,7 @@ func addEnrollment(command *cobra.Command, flags *phoneFlags) {
 		if !command.Flags().Changed("invitation") {
 			return addSetupHint(installBootstrap(command, flags, *bootstrapPath))
 		}
-		_, link, err := enrollment.ParseInvitation(*code)
+		_, link, err := enrollment.FindInvitation(*code)
 		if err != nil {
 			return fmt.Errorf("--invitation: %w", err)
 		}

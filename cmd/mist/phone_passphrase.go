@@ -60,7 +60,19 @@ func promptLine(command *cobra.Command, prompt string, isSecret bool) (string, e
 }
 
 // passphraseFlag reads its file once, while the flags are parsed, because the file may be a pipe.
-type passphraseFlag struct{ secret client.Secret }
+type passphraseFlag struct {
+	secret client.Secret
+	// isInUse is set once secret has decrypted something.
+	isInUse bool
+}
+
+// checkNewPassphrase refuses one that no keyboard could repeat. Earlier releases accepted it, so it must still decrypt.
+func checkNewPassphrase(secret client.Secret) error {
+	if textfile.CheckUTF8([]byte(secret.Passphrase)) != nil || strings.ContainsRune(secret.Passphrase, 0) {
+		return errors.New("the passphrase is not UTF-8 text; save its file with the encoding UTF-8")
+	}
+	return nil
+}
 
 func (*passphraseFlag) String() string { return "" }
 
@@ -78,6 +90,7 @@ func (f *passphraseFlag) Set(path string) error {
 // decrypt calls open with the flag's secret. If that needs a passphrase, it asks for one and keeps it.
 func (f *passphraseFlag) decrypt(command *cobra.Command, subject string, open func(client.Secret) error) error {
 	err := open(f.secret)
+	f.isInUse = err == nil
 	if !errors.Is(err, client.ErrSecretRequired) || !console.IsTerminal(command.ErrOrStderr()) {
 		return err
 	}
@@ -121,8 +134,10 @@ func (f *phoneFlags) chooseSecret(command *cobra.Command, subject string) (clien
 	switch {
 	case f.skipEncryption:
 		return client.Secret{}, nil
-	case !f.passphrase.secret.IsZero() || !isInteractive(command):
+	case !f.passphrase.secret.IsZero() && f.passphrase.isInUse:
 		return f.passphrase.secret, nil
+	case !f.passphrase.secret.IsZero() || !isInteractive(command):
+		return f.passphrase.secret, checkNewPassphrase(f.passphrase.secret)
 	}
 	secret, err := promptNewSecret(command, subject, "New passphrase (empty for no encryption): ")
 	if err == nil && secret.IsZero() {

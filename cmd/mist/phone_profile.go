@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -112,6 +113,7 @@ func installFiles(command *cobra.Command, flags *phoneFlags, paths []string) err
 		if err != nil {
 			return err
 		}
+		contents[index] = decodeMail(contents[index])
 		if err := profile.InstallBootstrap(contents[index]); err == nil {
 			isInstalled[index] = true
 			fmt.Fprintln(command.OutOrStdout(), "Installed the bootstrap file.")
@@ -204,6 +206,7 @@ func importContents(command *cobra.Command, flags *phoneFlags, contents []byte) 
 	if err != nil {
 		return nil, err
 	}
+	flags.passphrase.isInUse = !bytes.Equal(exported, contents) // An unencrypted export opens with any passphrase.
 	options, err := chooseProfileOptions(command, flags)
 	if err != nil {
 		return nil, err

@@ -42,6 +42,9 @@ func encryptProfile(command *cobra.Command, flags *phoneFlags, secret client.Sec
 	if secret.IsZero() {
 		return errors.New("no passphrase; type one in a terminal, or pass --passphrase-file")
 	}
+	if err := checkNewPassphrase(secret); err != nil {
+		return err
+	}
 	if err := profile.Encrypt(secret); err != nil {
 		return err
 	}

@@ -107,6 +107,9 @@ func decodeBody(contents []byte, begin, end marker) ([]byte, error) {
 	prefix := contents[max(begin.start-maxPrefixSize, 0):begin.start]
 	prefix = prefix[bytes.LastIndexAny(prefix, "\r\n")+1:]
 	hasPrefix := bytes.ContainsFunc(prefix, func(r rune) bool { return !isBlank(r) })
+	// Quoted lines that were joined or wrapped again have their marks between parts of the body.
+	isQuoteMarkBlank := !bytes.ContainsAny(contents[begin.end:end.start], "\r\n") ||
+		hasPrefix && !bytes.ContainsFunc(prefix, func(r rune) bool { return !isBlank(r) && r != '>' })
 	// The body may be a secret, so its buffer never grows and is erased.
 	text := make([]byte, 0, end.start-begin.end)
 	defer clear(text[:cap(text)])
@@ -119,7 +122,7 @@ func decodeBody(contents []byte, begin, end marker) ([]byte, error) {
 			switch {
 			case isBase64(r):
 				text = append(text, byte(r))
-			case isBlank(r):
+			case isBlank(r) || r == '>' && isQuoteMarkBlank:
 			case hasPrefix || r == '>':
 				text = text[:lineStart]
 			default:

@@ -7,6 +7,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -66,14 +68,47 @@ func extractLinkedAddress(text string) string {
 	return address
 }
 
-// ParseAddress decodes an address, or a web phone's link to one. It ignores letter case, whitespace and invisible format characters.
-func ParseAddress(text string) (Address, error) {
-	text = extractLinkedAddress(strings.Map(func(character rune) rune {
+func normalizeAddressText(text string) string {
+	return strings.Map(func(character rune) rune {
 		if unicode.IsSpace(character) || unicode.Is(unicode.Cf, character) {
 			return -1
 		}
 		return unicode.ToLower(character)
-	}, text))
+	}, text)
+}
+
+// FindAddress is [ParseAddress] for a user's message, which may have other words, punctuation and quoted lines. It fails if text
+// also has a different address or a damaged one, because either may be the intended one.
+func FindAddress(text string) (Address, error) {
+	address, err := ParseAddress(text)
+	if err == nil {
+		return address, nil
+	}
+	var addresses []Address
+	for _, rest := range strings.Split(strings.ReplaceAll(normalizeAddressText(text), ">", ""), addressPrefix)[1:] {
+		length := encodedKeyLength
+		if index := strings.Index(rest, homeSuffix); index >= 0 && index+len(homeSuffix) <= len(formatAddressPrefix(math.MaxUint16))-len(addressPrefix) {
+			length += index + len(homeSuffix)
+		}
+		found, foundErr := ParseAddress(addressPrefix + rest[:min(len(rest), length)])
+		if foundErr != nil {
+			return Address{}, foundErr
+		}
+		addresses = append(addresses, found)
+	}
+	switch addresses = slices.Compact(addresses); len(addresses) {
+	case 0:
+		return Address{}, err
+	case 1:
+		return addresses[0], nil
+	default:
+		return Address{}, errors.New("the text has several addresses, expected one")
+	}
+}
+
+// ParseAddress decodes an address, or a web phone's link to one. It ignores letter case, whitespace and invisible format characters.
+func ParseAddress(text string) (Address, error) {
+	text = extractLinkedAddress(normalizeAddressText(text))
 	encoded, hasPrefix := strings.CutPrefix(text, addressPrefix)
 	if !hasPrefix {
 		return Address{}, fmt.Errorf("address must start with %q", addressPrefix)

@@ -84,7 +84,7 @@ func FuzzParseAddress(f *testing.F) {
 	f.Add(Address{memberKey.GetID(), 12}.String())
 	f.Add("https://example.org/#address=" + memberKey.GetID().String() + "&name=A")
 	f.Fuzz(func(t *testing.T, address string) {
-		if id, err := ParseAddress(address); err == nil {
+		if id, err := FindAddress(address); err == nil {
 			reparsed, err := ParseAddress(id.String())
 			require.NoError(t, err)
 			require.Equal(t, id, reparsed)

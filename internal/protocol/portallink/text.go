@@ -59,11 +59,27 @@ func CountLinks(text string) int {
 // IsPresent reports whether text holds the start of a link, which may be damaged.
 func IsPresent(text string) bool { return CountLinks(text) > 0 }
 
-// Parse returns the first intact link in text, and its invitation code or the empty string. It ignores the surrounding text, letter case,
-// line breaks, punctuation and invisible characters. No error repeats any part of text.
+// Match is an intact link in a text.
+type Match struct {
+	Link *Link
+	// Code is the link's invitation code, or empty.
+	Code string
+}
+
+// Parse returns the first result of [ParseAll].
 func Parse(text string) (link *Link, code string, err error) {
+	matches, err := ParseAll(text)
+	if err != nil {
+		return nil, "", err
+	}
+	return matches[0].Link, matches[0].Code, nil
+}
+
+// ParseAll returns the intact links in text, in their order, and fails if there is none. It ignores the surrounding text, letter case,
+// line breaks, punctuation and invisible characters. No error repeats any part of text.
+func ParseAll(text string) (matches []Match, err error) {
 	if len(text) > MaxTextSize {
-		return nil, "", fmt.Errorf("%w: the text has %d bytes, the limit is %d", ErrMalformed, len(text), MaxTextSize)
+		return nil, fmt.Errorf("%w: the text has %d bytes, the limit is %d", ErrMalformed, len(text), MaxTextSize)
 	}
 	err, text = errMissing, normalizeText(text)
 	for range maxCandidateCount {
@@ -71,11 +87,15 @@ func Parse(text string) (link *Link, code string, err error) {
 		if _, text, isFound = strings.Cut(text, prefix); !isFound {
 			break
 		}
-		if link, code, err = parseCandidate(text); err == nil {
-			break
+		var match Match
+		if match.Link, match.Code, err = parseCandidate(text); err == nil {
+			matches = append(matches, match)
 		}
 	}
-	return link, code, err
+	if len(matches) == 0 {
+		return nil, err
+	}
+	return matches, nil
 }
 
 // parseCandidate parses the start of text, which has followed prefix.

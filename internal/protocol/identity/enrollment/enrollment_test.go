@@ -83,6 +83,10 @@ func FuzzParsers(f *testing.F) {
 		if code, err := ParseCode(string(source)); err == nil {
 			require.Equal(t, normalizeCode(string(source)), normalizeCode(code.Format()))
 		}
+		if code, _, err := FindInvitation(string(source)); err == nil {
+			_, err = ParseCode(code.Format())
+			require.NoError(t, err)
+		}
 		if request := new(Request); request.Parse(source) {
 			require.Equal(t, codec.SkipOptions(source), request.Append(nil))
 		}

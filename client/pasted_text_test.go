@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/protocol/portallink"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 func (a *testAuthority) formatLink(set portallink.SetID) string {
@@ -26,20 +25,16 @@ func requireBothLinks(t *testing.T, profile *Profile) {
 }
 
 func TestEveryPortalLinkOfAMessageIsAdded(t *testing.T) {
-	knownissue.ExpectFailure(t, "the profile has 1 of 2 links", func(t *testing.T) {
-		profile, network := copyFixture(t), newTestAuthority(t)
-		network.installBootstrap(profile)
-		require.NoError(t, profile.AddPortalLink(network.formatLink(1)+"\n"+network.formatLink(2)))
-		requireBothLinks(t, profile)
-	})
+	profile, network := copyFixture(t), newTestAuthority(t)
+	network.installBootstrap(profile)
+	require.NoError(t, profile.AddPortalLink(network.formatLink(1)+"\n"+network.formatLink(2)))
+	requireBothLinks(t, profile)
 }
 
 func TestQuotedBootstrapFileIsInstalledFromOneLine(t *testing.T) {
-	knownissue.ExpectFailure(t, "the quoted file was refused", func(t *testing.T) {
-		profile := copyFixture(t)
-		contents := string(readTestFile(t, profile.getPath(bootstrapFileName)))
-		// A text field of one line replaces each line break with a space.
-		text := strings.ReplaceAll("> "+strings.ReplaceAll(contents, "\n", "\n> "), "\n", " ")
-		require.NoError(t, profile.InstallBootstrap([]byte(text)), "the quoted file was refused")
-	})
+	profile := copyFixture(t)
+	contents := string(readTestFile(t, profile.getPath(bootstrapFileName)))
+	// A text field of one line replaces each line break with a space.
+	text := strings.ReplaceAll("> "+strings.ReplaceAll(contents, "\n", "\n> "), "\n", " ")
+	require.NoError(t, profile.InstallBootstrap([]byte(text)), "the quoted file was refused")
 }
