@@ -89,6 +89,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The certificate of {{ $labels.instance }} ({{ $labels.level }} group {{ $labels.group_name }}) expires within 3 days, or has expired."
+      - alert: MistWebSocketCertificateFails
+        expr: (mist_websocket_certificate_failure == 1) * on (instance) group_left (level, group, group_name) mist:expected_router
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The public certificate of {{ $labels.instance }} ({{ $labels.level }} group {{ $labels.group_name }}) is missing, not renewed or not stored."
       - alert: MistReloadRefused
         expr: (mist_last_reload_successful == 0) * on (instance) group_left (level, group, group_name) mist:expected_router
         for: 1m

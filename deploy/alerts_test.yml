@@ -425,3 +425,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, set: a}
             exp_annotations: {summary: "No portal of the unlisted set a is ready, so its members cannot get past a block."}
+  - name: a portal does not obtain its public certificate
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mist",instance="a"}', values: 1x30}
+      - {series: 'mist_info{instance="a",level="portal",group="1",group_name="de"}', values: 1x30}
+      - {series: 'mist_websocket_certificate_failure{instance="a"}', values: 1x20 0x9}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: MistWebSocketCertificateFails
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, level: portal, group: "1", group_name: de}
+            exp_annotations: {summary: "The public certificate of a (portal group de) is missing, not renewed or not stored."}
+      - {eval_time: 25m, alertname: MistWebSocketCertificateFails}

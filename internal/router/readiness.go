@@ -27,7 +27,9 @@ func (r *Router) findCause(report *status.Report, view *topology.View, condition
 		return "address_mismatch", report.AddressError
 	case report.CertificateError != "":
 		return "invalid_certificate", report.CertificateError
-	case report.WebSocketCertificateError != "":
+	case report.UnlistedSet != "" && r.sockets.RefusesAllWebSockets():
+		return "websockets_refused", "the portal cannot erase the traces of WebSockets, and so refuses them all; install websocket-portal.conf"
+	case report.UnlistedSet != "" && report.WebSocketCertificateError != "":
 		return "no_tls_certificate", report.WebSocketCertificateError
 	case condition.HasStaleKeys || r.loop.Mesh.HasStaleKeys():
 		return "stale_keys", "the router has missed a key rotation of its group; submit the newest update to it, or wait 2 minutes if it has joined during a rotation"

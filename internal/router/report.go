@@ -35,6 +35,8 @@ type gauges struct {
 	slots, draining, retiring, clockOffset *metrics.Gauge
 	revocationsUncommitted                 *metrics.Gauge
 
+	webSocketCertificateExpiry, webSocketCertificateFailure *metrics.Gauge
+
 	ready, leader, topologyVersion, certificateExpiry, reloadSuccessful *metrics.Gauge
 	neighbors, healthyNeighbors, queueDelay, batchPeriod                *metrics.Gauge
 	frames, sentFrames, sentPackets, sentBytes                          *prometheus.CounterVec
@@ -103,6 +105,9 @@ func newGauges(set *metrics.Set, self *topology.Router, version string) gauges {
 		sentBytes:         newOutputCounter("mist_link_sent_bytes_total", "UDP payload sent on links."),
 
 		revocationsUncommitted: set.NewGauge("revocations_uncommitted", "Whether the router holds a revocation list that some lighthouse group has yet to commit."),
+
+		webSocketCertificateExpiry:  set.NewGauge("websocket_certificate_expiry_timestamp_seconds", "End of a portal's public certificate, or 0 if it has none."),
+		webSocketCertificateFailure: set.NewGauge("websocket_certificate_failure", "Whether a portal's public certificate is missing, expired, not renewed or not stored."),
 	}
 }
 
@@ -146,8 +151,9 @@ func (r *Router) buildReport() *status.Report {
 		report.Ready, report.AddressError = false, current.addressErr.Error()
 	}
 	report.UnlistedSet = getUnlistedSet(current.View)
-	if err := r.checkWebSocketCertificate(current, report.WallClock); err != nil {
-		report.Ready, report.WebSocketCertificateError = false, err.Error()
+	r.reportWebSocketCertificate(current, report)
+	if report.UnlistedSet != "" && (report.WebSocketCertificateError != "" || r.sockets.RefusesAllWebSockets()) {
+		report.Ready = false // WebSocket is the only transport of an unlisted portal.
 	}
 	// A router that only detours connect to a level attracts frames, but needs the operator's attention.
 	for _, level := range []topology.Level{self.Level - 1, self.Level + 1} {
@@ -200,6 +206,8 @@ func (r *Router) updateGauges(report *status.Report) {
 	g.reloadSuccessful.Set(toNumber[report.ReloadError == "" && report.UpdateError == ""])
 	g.topologyVersion.Set(float64(report.TopologyVersion))
 	g.certificateExpiry.Set(float64(report.CertificateExpiry.Unix()))
+	g.webSocketCertificateExpiry.Set(float64(max(report.WebSocketCertificateExpiry.Unix(), 0)))
+	g.webSocketCertificateFailure.Set(toNumber[len(report.ListWebSocketCertificateProblems()) > 0])
 	g.neighbors.Set(float64(report.NeighborCount))
 	g.healthyNeighbors.Set(float64(report.HealthyNeighborCount))
 	g.queueDelay.Set(r.loop.Mesh.GetQueueDelay().Seconds())

@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,6 +25,7 @@ import (
 	"github.com/vanterra/mist/internal/lab/localphone"
 	"github.com/vanterra/mist/internal/lab/pushservice"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/router/status"
 	"github.com/vanterra/mist/internal/testutil/clustertest"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
@@ -64,6 +66,7 @@ func startPebble(t *testing.T, address netip.Addr, credentialsPath string, targe
 func TestPortalObtainsAndRenewsItsCertificate(t *testing.T) {
 	clustertest.SkipIfShort(t)
 	const hostName = "portal.example.org"
+	ctx := t.Context()
 	authorityAddress, credentialsPath := localphone.DrawLoopbackAddress(), filepath.Join(t.TempDir(), "pebble.pem")
 	credentials, err := pushservice.CreateCredentials([]netip.AddrPort{netip.AddrPortFrom(authorityAddress, 0)})
 	require.NoError(t, err)
@@ -100,10 +103,24 @@ func TestPortalObtainsAndRenewsItsCertificate(t *testing.T) {
 	// While the authority is down, native phones still get a handshake.
 	restartWithAuthority(14001)
 	waitForCertificate(&tls.Config{InsecureSkipVerify: true}, func(certificate *x509.Certificate) bool { return certificate.VerifyHostname("localhost") == nil })
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		report, err := portal.FetchStatus(ctx)
+		require.NoError(t, err)
+		require.True(t, report.Ready)
+		require.Contains(t, report.WebSocketCertificateError, "no TLS certificate")
+		require.Contains(t, report.ACMEError, "connection refused")
+		require.EqualValues(t, 1, report.Metrics["mist_websocket_certificate_failure"])
+	}, localphonetest.Timeout, pollInterval)
+	routers := []*status.Router{{AdminAddress: config.Listen.Admin.String()}}
+	require.Contains(t, strings.Join(status.FetchNetwork(ctx, routers, time.Now()).Routers[0].Problems, "\n"), "websocket_acme: ")
 
 	restartWithAuthority(14000)
 	verifying := &tls.Config{RootCAs: roots, ServerName: hostName}
 	first := waitForCertificate(verifying, func(*x509.Certificate) bool { return true })
-	waitForCertificate(verifying, func(certificate *x509.Certificate) bool { return certificate.NotAfter.After(first.NotAfter) })
+	second := waitForCertificate(verifying, func(certificate *x509.Certificate) bool { return certificate.NotAfter.After(first.NotAfter) })
 	require.FileExists(t, filepath.Join(portal.Directory, bundle.ACMEDirectory, config.WebSocketACME.GetAuthorityName(), hostName))
+	report, err := portal.FetchStatus(ctx)
+	require.NoError(t, err)
+	require.Empty(t, report.ListWebSocketCertificateProblems())
+	require.EqualValues(t, second.NotAfter.Unix(), report.Metrics["mist_websocket_certificate_expiry_timestamp_seconds"])
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/vanterra/mist/internal/core/logging"
+	"github.com/vanterra/mist/internal/protocol/retryafter"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
@@ -148,14 +149,8 @@ func getBackoff(now time.Time, response *http.Response) time.Duration {
 	if classifyStatus(response.StatusCode) == resultThrottled {
 		backoff, limit = timing.DefaultPushBackoff, timing.MaxPushBackoff
 	}
-	value := response.Header.Get("Retry-After")
-	if seconds, err := strconv.ParseUint(value, 10, 31); err == nil || errors.Is(err, strconv.ErrRange) {
-		backoff = time.Duration(seconds) * time.Second
-	} else if retryTime, err := http.ParseTime(value); err == nil {
-		if serviceTime, err := http.ParseTime(response.Header.Get("Date")); err == nil {
-			now = serviceTime // The two clocks may differ.
-		}
-		backoff = retryTime.Sub(now)
+	if delay, found := retryafter.ParseDelay(now, response.Header); found {
+		backoff = delay
 	}
 	return min(backoff, limit)
 }

@@ -7,15 +7,19 @@ package acme
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
+	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/crypto/acme"
-	"golang.org/x/crypto/acme/autocert"
+	"golang.org/x/net/idna"
 
 	"github.com/vanterra/mist/internal/core/logging"
+	"github.com/vanterra/mist/internal/protocol/retryafter"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/router/wss"
 )
@@ -33,68 +37,130 @@ type Config struct {
 
 // Manager holds the current certificate. It is safe for concurrent use.
 type Manager struct {
-	config      Config
-	manager     autocert.Manager
-	certificate atomic.Pointer[tls.Certificate]
+	config Config
+	// challenge is nil unless a validation is in progress.
+	certificate, challenge atomic.Pointer[tls.Certificate]
+	// failure is the result of GetFailure.
+	failure atomic.Value
+
+	// The goroutine of Run owns the remaining fields.
+	cache cache
+	// hostName is the subject of schedule.
+	hostName string
+	schedule orderSchedule
+}
+
+// orderSchedule is the state of the orders for one host name.
+type orderSchedule struct {
+	// renewalTime is the wall-clock time from which a certificate is needed. It is zero without one.
+	renewalTime time.Time
+	// earliestTime has a monotonic reading, so that a wrong wall clock cannot exhaust the authority's rate limits.
+	earliestTime time.Time
+	retryDelay   time.Duration
+	// err is the result of the latest order.
+	err error
 }
 
 // New returns a Manager that has no certificate before Run.
 func New(config Config) *Manager {
-	return &Manager{config: config, manager: autocert.Manager{
-		Prompt: autocert.AcceptTOS, Cache: autocert.DirCache(config.CacheDirectory), Email: config.Email,
-		Client: &acme.Client{DirectoryURL: config.DirectoryURL},
-	}}
+	return &Manager{config: config, cache: cache{directory: config.CacheDirectory, unwritten: map[string][]byte{}}}
 }
 
 // FindCertificate returns nil if there is no certificate yet, or if hello is a challenge that is not in progress. It never
 // waits for the authority, and no peer can make it request a certificate.
 func (m *Manager) FindCertificate(hello *tls.ClientHelloInfo) *tls.Certificate {
-	if !wss.IsChallenge(hello) {
-		return m.certificate.Load()
+	if wss.IsChallenge(hello) {
+		return m.challenge.Load()
 	}
-	certificate, _ := m.manager.GetCertificate(&tls.ClientHelloInfo{ServerName: m.config.GetHostName(), SupportedProtos: hello.SupportedProtos})
-	return certificate
+	return m.certificate.Load()
 }
 
-// Run keeps the certificate current until ctx ends. The library takes no context, so a request in progress outlives it.
+// GetFailure tells why the certificate is not obtained, renewed or stored. It returns the empty string if nothing has failed.
+func (m *Manager) GetFailure() string {
+	failure, _ := m.failure.Load().(string)
+	return failure
+}
+
+// Run keeps the certificate current until ctx ends.
 func (m *Manager) Run(ctx context.Context) {
-	for retryDelay := timing.MinACMERetryDelay; ; {
-		result, delay := make(chan error, 1), timing.ACMEPollInterval
-		go func() { result <- m.loadCertificate() }()
+	for ctx.Err() == nil {
+		m.refreshCertificate(ctx, time.Now())
 		select {
 		case <-ctx.Done():
-			return
-		case err := <-result:
-			if err == nil {
-				retryDelay = timing.MinACMERetryDelay
-				break
-			}
-			m.config.Logger.Error("the WebSocket certificate was not obtained or renewed; check websocket_acme, DNS and port 443", logging.KeyCause, err.Error())
-			delay, retryDelay = retryDelay, min(2*retryDelay, timing.MaxACMERetryDelay)
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(delay):
+		case <-time.After(timing.ACMEPollInterval):
 		}
 	}
 }
 
-// loadCertificate takes the library's certificate, which that first obtains and then renews by its own timer.
-func (m *Manager) loadCertificate() error {
-	hostName := m.config.GetHostName()
-	if hostName == "" {
-		return nil
-	}
-	// The suite selects an ECDSA key, whose handshakes cost far less than those of RSA.
-	certificate, err := m.manager.GetCertificate(&tls.ClientHelloInfo{ServerName: hostName, CipherSuites: []uint16{tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256}})
+// refreshCertificate places an order if one is due, retries failed writes, and logs each new failure.
+func (m *Manager) refreshCertificate(ctx context.Context, now time.Time) {
+	hostName, err := idna.Lookup.ToASCII(strings.TrimSuffix(m.config.GetHostName(), "."))
 	if err != nil {
-		return err
+		m.hostName, m.schedule = "", orderSchedule{err: fmt.Errorf("the host of websocket_url is no DNS name: %w", err)}
+	} else if hostName != m.hostName || hostName == "" {
+		m.hostName, m.schedule = hostName, orderSchedule{}
 	}
+	if m.hostName != "" && m.schedule.renewalTime.IsZero() {
+		m.loadCertificate(now)
+	}
+	if m.hostName != "" && !now.Before(m.schedule.renewalTime) && !now.Before(m.schedule.earliestTime) {
+		m.renewCertificate(ctx, now)
+	}
+	var failures []string
+	for _, err := range []error{m.schedule.err, m.cache.flushFiles()} {
+		if err != nil {
+			failures = append(failures, err.Error())
+		}
+	}
+	if failure := strings.Join(failures, "; "); m.failure.Swap(failure) != failure && failure != "" && ctx.Err() == nil {
+		m.config.Logger.Error("websocket_acme failed", logging.KeyCause, failure)
+	}
+}
+
+// loadCertificate installs the cached certificate of hostName, if there is a usable one. Otherwise an order replaces the file.
+func (m *Manager) loadCertificate(now time.Time) {
+	certificate, err := m.cache.readCertificate(m.hostName)
+	if err != nil && !now.Before(m.schedule.earliestTime) {
+		m.config.Logger.Warn("websocket_acme replaces a stored certificate that is unusable", logging.KeyCause, err.Error())
+	}
+	if certificate != nil {
+		m.installCertificate(certificate)
+	}
+}
+
+func (m *Manager) installCertificate(certificate *tls.Certificate) {
 	m.certificate.Store(certificate)
-	// The library reports no failed renewal. It starts 30 days or a third of the lifetime before the expiry, whichever is less.
-	if leaf := certificate.Leaf; time.Until(leaf.NotAfter) < min(leaf.NotAfter.Sub(leaf.NotBefore)/6, timing.ACMEOverdueMargin) {
-		return fmt.Errorf("the renewal is overdue, and the certificate expires at %s", leaf.NotAfter.Format(time.RFC3339))
+	m.schedule.renewalTime, m.schedule.err = certificate.Leaf.NotAfter.Add(-getRenewalMargin(certificate.Leaf)), nil
+}
+
+// renewCertificate serves a new certificate whether or not it can be stored.
+func (m *Manager) renewCertificate(ctx context.Context, now time.Time) {
+	ctx, cancel := context.WithTimeout(ctx, timing.ACMEOrderTimeout)
+	defer cancel()
+	startTime, schedule := time.Now(), &m.schedule
+	certificate, err := m.orderCertificate(ctx)
+	now = now.Add(time.Since(startTime))
+	if err == nil {
+		m.installCertificate(certificate)
+		schedule.earliestTime, schedule.retryDelay = now.Add(getRenewalMargin(certificate.Leaf)), 0
+		return
 	}
-	return nil
+	schedule.retryDelay = min(max(2*schedule.retryDelay, timing.MinACMERetryDelay), timing.MaxACMERetryDelay)
+	delay := schedule.retryDelay
+	if problem, ok := errors.AsType[*acme.Error](err); ok {
+		requestedDelay, _ := retryafter.ParseDelay(now, problem.Header)
+		delay = max(delay, min(requestedDelay, timing.MaxACMERetryAfter))
+	}
+	schedule.earliestTime = now.Add(delay)
+	schedule.err = fmt.Errorf("the order of a certificate failed, and is repeated at %s: %w", schedule.earliestTime.UTC().Format(time.RFC3339), err)
+}
+
+// getRenewalMargin returns how long before its expiry leaf is renewed.
+func getRenewalMargin(leaf *x509.Certificate) time.Duration {
+	return min(leaf.NotAfter.Sub(leaf.NotBefore)/3, timing.MaxACMERenewalMargin)
+}
+
+// IsRenewalOverdue reports whether half of the usual time for the renewal of leaf has passed.
+func IsRenewalOverdue(leaf *x509.Certificate, now time.Time) bool {
+	return leaf.NotAfter.Sub(now) < getRenewalMargin(leaf)/2
 }

@@ -32,6 +32,12 @@ func (s *Sockets) SetPortalEntry(entry *topology.PortalEntry) {
 	}
 }
 
+// RefusesAllWebSockets reports whether the portal lacks the capabilities that its entry in the directory requires.
+func (s *Sockets) RefusesAllWebSockets() bool {
+	w := s.webSockets
+	return w != nil && !w.canRenewSockets && w.acceptor.policy.Load() != nil
+}
+
 // permitsPeer takes a private or loopback peer of a public portal for a reverse proxy, whose own sockets keep the
 // traces. prefix is an IPv4 address or an IPv6 /64.
 func (p *tracePolicy) permitsPeer(prefix []byte) bool {

@@ -24,8 +24,10 @@ func TestWebSocketThatWouldKeepTracesNeedsTheOperatorsChoice(t *testing.T) {
 			entry := topology.PortalEntry{Addresses: []netip.AddrPort{netip.MustParseAddrPort(test.address)}}
 			p.SetPortalEntry(&entry)
 			require.Equal(t, test.isAccepted, p.connectPhone("register") != nil)
+			require.Equal(t, !test.canRenewSockets, p.RefusesAllWebSockets())
 			entry.WebSocketKeepsTraces = true
 			p.SetPortalEntry(&entry)
+			require.False(t, p.RefusesAllWebSockets())
 			require.NotNil(t, p.connectPhone("register"))
 			require.Equal(t, test.isAccepted, p.metrics.GetLossCount("websocket_keeps_traces") == 0)
 		})

@@ -163,6 +163,11 @@ func (r *Report) listProblems(newestVersion uint64, now time.Time) []string {
 	for _, failure := range r.ServiceFailures {
 		problems = append(problems, failure.String())
 	}
+	for _, problem := range r.ListWebSocketCertificateProblems() {
+		if problem != r.CauseDetail {
+			problems = append(problems, problem)
+		}
+	}
 	if r.CertificateError != "" {
 		problems = append(problems, r.CertificateError)
 	} else if pki.IsExpiring(r.CertificateExpiry, now) {

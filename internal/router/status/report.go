@@ -70,9 +70,14 @@ type Report struct {
 	AddressError string `json:"address_error,omitempty"`
 	// CertificateError tells why the router's own certificate is not valid now.
 	CertificateError string `json:"certificate_error,omitempty"`
-	// UnlistedSet is empty except at an unlisted portal. WebSocketCertificateError tells why phones refuse its TLS certificate.
-	UnlistedSet               string `json:"unlisted_set,omitempty"`
-	WebSocketCertificateError string `json:"websocket_certificate_error,omitempty"`
+	// UnlistedSet is empty except at an unlisted portal.
+	UnlistedSet string `json:"unlisted_set,omitempty"`
+	// WebSocketCertificateError tells why browsers, and the phones of an unlisted portal, refuse the portal's TLS certificate.
+	WebSocketCertificateError  string    `json:"websocket_certificate_error,omitempty"`
+	WebSocketCertificateExpiry time.Time `json:"websocket_certificate_expiry,omitzero"`
+	IsWebSocketRenewalOverdue  bool      `json:"websocket_renewal_overdue,omitempty"`
+	// ACMEError tells why the portal has not obtained, renewed or stored that certificate.
+	ACMEError string `json:"acme_error,omitempty"`
 	// ReloadError tells why the last reload was refused.
 	ReloadError          string `json:"reload_error,omitempty"`
 	NeighborCount        int    `json:"neighbors"`
@@ -100,6 +105,19 @@ func (r *Report) AddNeighbor(name string, peer node.Peer) {
 	} else if peer.LossRate > node.LossyRate {
 		r.LossyNeighbors = append(r.LossyNeighbors, name)
 	}
+}
+
+// ListWebSocketCertificateProblems returns the faults of a portal's public certificate.
+func (r *Report) ListWebSocketCertificateProblems() (problems []string) {
+	if r.WebSocketCertificateError != "" {
+		problems = append(problems, r.WebSocketCertificateError)
+	} else if r.IsWebSocketRenewalOverdue {
+		problems = append(problems, "its TLS certificate expires at "+r.WebSocketCertificateExpiry.UTC().Format(time.RFC3339))
+	}
+	if r.ACMEError != "" {
+		problems = append(problems, "websocket_acme: "+r.ACMEError)
+	}
+	return problems
 }
 
 // FormatCause tells why the router is not ready.
