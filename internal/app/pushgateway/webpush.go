@@ -15,7 +15,6 @@ import (
 	"errors"
 	"net/url"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -107,11 +106,7 @@ func newVAPIDSigner(key *ecdh.PrivateKey, contact string) *vapidSigner {
 
 // getAuthorization returns the Authorization header of a request to endpoint.
 func (s *vapidSigner) getAuthorization(now time.Time, endpoint *url.URL) (_ string, err error) {
-	// The serialization of an origin is in lower case, and omits the default port (RFC 6454).
-	origin := strings.ToLower(endpoint.Scheme + "://" + endpoint.Host)
-	if endpoint.Scheme == "https" {
-		origin = strings.TrimSuffix(origin, ":443")
-	}
+	origin := push.NormalizeOrigin(endpoint.Scheme + "://" + endpoint.Host)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	token := s.tokens[origin]

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/push"
@@ -65,7 +66,10 @@ func (h *HomeState) getPushDirectory() *topology.PushDirectory {
 	return push.DeriveKeys(h.PushSecret.Seed).GetDirectory(h.Push.Services)
 }
 
-var contactPattern = regexp.MustCompile(`^(mailto:[!-~]+@|https://)[!-~]+$`)
+var (
+	contactPattern      = regexp.MustCompile(`^(mailto:[!-~]+@|https://)[!-~]+$`)
+	localContactPattern = regexp.MustCompile(`(?i)^(mailto:[^?]+@|https://)([a-z0-9-]+\.)*localhost\.?([:/?#]|$)`)
+)
 
 // validatePush adds the gateways of p, whose keys start with keyPrefix, to gatewayNames, which is keyed by address.
 func (s *Spec) validatePush(p *PushSpec, keyPrefix string, gatewayNames map[string]string) error {
@@ -82,6 +86,9 @@ func (s *Spec) validatePush(p *PushSpec, keyPrefix string, gatewayNames map[stri
 	for _, service := range p.Services {
 		if err := cmp.Or(push.ValidateService(service), validateURLEndpoint(service)); err != nil {
 			return fmt.Errorf("push.services: %w", err)
+		}
+		if strings.HasSuffix(push.NormalizeOrigin(service), ".push.apple.com") && localContactPattern.MatchString(p.Contact) {
+			return fmt.Errorf("push.contact: %q is at localhost, so %s would refuse every push", p.Contact, service)
 		}
 	}
 	for index, gateway := range p.Gateways {

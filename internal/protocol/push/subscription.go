@@ -53,8 +53,8 @@ func (s *Subscription) FindService(services []string) (int, error) {
 	if err != nil || endpoint.User != nil || !hostPattern.MatchString(endpoint.Host) {
 		return 0, errors.New("the subscription's endpoint is not a URL with a host and without user information")
 	}
-	origin := strings.ToLower(endpoint.Scheme + "://" + endpoint.Host)
-	index := slices.IndexFunc(services, func(service string) bool { return matchOrigin(strings.ToLower(service), origin) })
+	origin := NormalizeOrigin(endpoint.Scheme + "://" + endpoint.Host)
+	index := slices.IndexFunc(services, func(service string) bool { return matchOrigin(NormalizeOrigin(service), origin) })
 	if index < 0 {
 		return 0, fmt.Errorf("%w; it lists %s", ErrUnlistedService, strings.Join(services, ", "))
 	}
@@ -63,6 +63,14 @@ func (s *Subscription) FindService(services []string) (int, error) {
 
 // hostPattern admits only ASCII, so that IDNA mapping cannot change a host after it was matched.
 var hostPattern = regexp.MustCompile(`^([A-Za-z0-9-]+(\.[A-Za-z0-9-]+)*|\[[0-9A-Fa-f:]+\])(:[0-9]{1,5})?$`)
+
+// NormalizeOrigin returns the serialization of origin, which is in lower case and omits the default port (RFC 6454, section 6.2).
+func NormalizeOrigin(origin string) string {
+	return redundantPortPattern.ReplaceAllString(strings.ToLower(origin), "$1$2$3$4")
+}
+
+// redundantPortPattern captures all of an origin except its default port or the leading zeros of another port.
+var redundantPortPattern = regexp.MustCompile(`^(https://.*):0*443$|^(http://.*):0*80$|^(.*:)0+([0-9]+)$`)
 
 func matchOrigin(service, origin string) bool {
 	if scheme, domain, isWildcard := strings.Cut(service, "*"); isWildcard {
