@@ -3,11 +3,19 @@
 groups:
   - name: mist
     rules:
-      # The scrape targets that are not retiring. One that is down exports nothing, so it keeps its labels of the last day.
-      - record: mist:expected_router
+      - record: mist:answering_router
         expr: |
-          max by (instance, level, group, group_name) (topk by (instance) (1, mist_info or on (instance) last_over_time(mist_info[1d])))
-            and on (instance) up{job="mist"} unless on (instance) last_over_time(mist_retiring[1d]) == 1
+          group by (instance, level, group, group_name, set) (mist_info * on (instance) group_left (set) mist_unlisted or on (instance) mist_info)
+      # Each scrape target with its latest labels, and the time of its latest answer as the value. One that is down exports
+      # nothing, so the rule repeats its own result. That outlasts an outage of Prometheus over a weekend.
+      - record: mist:known_router
+        expr: |
+          topk by (instance) (1, max by (instance, level, group, group_name, set, retiring) (
+            time() * (label_replace(mist:answering_router and on (instance) mist_retiring == 1, "retiring", "true", "", "") or on (instance) mist:answering_router)
+              or on (instance) last_over_time(mist:known_router[3d])))
+            and on (instance) up{job="mist"}
+      - record: mist:expected_router
+        expr: group by (instance, level, group, group_name) (mist:known_router{retiring=""})
       - record: mist:expected_group
         expr: max by (level, group, group_name) (mist:expected_router)
       # Most phones cannot use an unlisted portal, so it does not count for its region.
@@ -18,7 +26,7 @@ groups:
         expr: |
           ((up{job="mist"} == 0) * on (instance) group_left (level, group, group_name) mist:expected_router
             or on (instance) up{job="mist"} == 0)
-            unless on (instance) (last_over_time(mist_retiring[1d]) == 1 or last_over_time(mist_draining[15m]) == 1)
+            unless on (instance) (mist:known_router{retiring="true"} or last_over_time(mist_draining[15m]) == 1)
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -43,7 +51,7 @@ groups:
           summary: "One more failure stops {{ $labels.level }} group {{ $labels.group_name }}."
       - alert: MistUnlistedSetDown
         expr: |
-          count by (set) (last_over_time(mist_unlisted[1d]) and on (instance) mist:expected_router)
+          count by (set) (mist:known_router{set!="",retiring=""})
             unless count by (set) (mist_unlisted and on (instance) mist_ready == 1)
         for: 1m
         labels: {severity: critical}

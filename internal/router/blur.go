@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -27,12 +28,15 @@ const (
 )
 
 var (
-	// counterSteps is keyed by a metric's name, or by the event of a series of mist_events_total.
+	// counterSteps holds, by name, the counters whose step is not frameStep.
 	counterSteps = map[string]float64{
-		"mist_frames_total": frameStep, "mist_link_sent_frames_total": frameStep, "mist_link_sent_packets_total": frameStep,
-		"mist_drops_total": frameStep, "mist_refusals_total": frameStep, "link_packet_repeated": frameStep, "link_detour": frameStep,
 		"mist_link_sent_bytes_total": byteStep, "process_network_receive_bytes_total": byteStep, "process_network_transmit_bytes_total": byteStep,
 		"process_cpu_seconds_total": 1,
+	}
+	// exactEvents are the only counts that are not blurred. They concern routers, and no call causes one on a working link.
+	exactEvents = []string{
+		"link_clock_stopped", "link_handshake_failed", "link_peer_rejected", "link_quarantined", "link_suspected", "link_timed_out",
+		"stale_keys", "update_received", "update_transfer_failed",
 	}
 	noisyGauges = []string{"mist_attachments", "process_open_fds"}
 	// gaugeUnits are those to which other gauges that traffic moves are rounded.
@@ -77,12 +81,11 @@ func (g *blurredGatherer) blurMetric(name string, metric *dto.Metric) (isShown b
 	for _, label := range metric.GetLabel() {
 		labels = append(labels, label.GetValue())
 	}
-	key, step := name+" "+strings.Join(labels, " "), counterSteps[name]
-	if name == eventsName {
-		step = counterSteps[labels[0]]
-	}
+	key := name + " " + strings.Join(labels, " ")
 	switch {
-	case step > 0:
+	case name == eventsName && slices.Contains(exactEvents, labels[0]):
+	case metric.GetCounter() != nil:
+		step := cmp.Or(counterSteps[name], frameStep)
 		metric.Counter = &dto.Counter{Value: new(g.blurCounter(key, metric.GetCounter().GetValue(), step))}
 		// The series of a reason exists from its first drop, refusal or event on.
 		return metric.GetCounter().GetValue() > 0 || name != dropsName && name != refusalsName && name != eventsName

@@ -16,6 +16,7 @@ import (
 	"github.com/vanterra/mist/internal/config/textfile"
 	"github.com/vanterra/mist/internal/core/logging"
 	"github.com/vanterra/mist/internal/protocol/document"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -66,6 +67,39 @@ func (r *Router) loadDocuments(view *topology.View) {
 
 // Submit installs an update file and passes it on to the other routers. One that this router refuses goes no further.
 func (r *Router) Submit(ctx context.Context, encoded []byte) error {
+	for deadline := time.Now().Add(timing.SubmissionLinkTimeout); ; {
+		if err := r.submitDocument(ctx, encoded); !errors.Is(err, errLinksMissing) || time.Now().After(deadline) {
+			return err
+		}
+		select {
+		case <-time.After(timing.EndpointCheckRetryInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+var errLinksMissing = errors.New("the router was started with this topology and lacks links, so it cannot pass the update on; " +
+	"submit it to a router that ran before this publication, or that has all its links")
+
+// mayBeAddedBy reports whether the routers that lack submitted may not know this one. They would then refuse its links, and so never get that update.
+func (r *Router) mayBeAddedBy(submitted *document.Document) bool {
+	return submitted.Kind == topology.KindTopology && r.documents[submitted.Kind].Document == nil &&
+		submitted.Version > 1 && submitted.Version == r.configuration.Load().View.Version
+}
+
+// isLinkedToNetwork reports whether the router reaches the spines, every other home, and most neighbors at each adjacent level. Routers that
+// are added together have links among themselves. It must run on the event loop.
+func (r *Router) isLinkedToNetwork(view *topology.View) bool {
+	for _, level := range []topology.Level{view.Self.Level - 1, view.Self.Level + 1} {
+		if healthyCount, totalCount := r.countLinks(view, level); totalCount > 0 && 2*healthyCount <= totalCount {
+			return false
+		}
+	}
+	return len(r.listUnreachableHomes(view)) == 0 && (view.Self.Level != topology.Portal || !r.isIsolated())
+}
+
+func (r *Router) submitDocument(ctx context.Context, encoded []byte) error {
 	return r.runOnControl(ctx, func(ctx context.Context) error {
 		submitted, err := document.Parse(encoded, r.configuration.Load().View)
 		if err != nil {
@@ -78,6 +112,11 @@ func (r *Router) Submit(ctx context.Context, encoded []byte) error {
 		case submitted.Version <= held.GetVersion() && !bytes.Equal(submitted.SignedManifest, held.SignedManifest):
 			return fmt.Errorf("rollback refused: update has %s version %d, and the router has another of version %d; submit the newest update, "+
 				"or if this is the newest, run `mist authority recover` and publish again", submitted.Kind, submitted.Version, held.Version)
+		case r.mayBeAddedBy(submitted):
+			var isLinked bool
+			if !r.loop.Call(ctx, func() { isLinked = r.isLinkedToNetwork(r.configuration.Load().View) }) || !isLinked {
+				return errLinksMissing
+			}
 		}
 		if err := r.installDocument(ctx, submitted); err != nil {
 			return err

@@ -88,7 +88,7 @@ func newGauges(set *metrics.Set, self *topology.Router, version string) gauges {
 		draining:          set.NewGauge("draining", "Whether the router has been told to stop."),
 		clockOffset:       set.NewGauge("clock_offset_seconds", "How far the wall clock is ahead of those of most neighbors."),
 		slots:             set.NewGauge("slots", "Slots that the topology assigns to a lighthouse's group."),
-		retiring:          set.NewGauge("retiring", "Whether the topology announces the router's removal."),
+		retiring:          set.NewGauge("retiring", "Whether the topology announces the router's removal, and a lighthouse's group has handed over all its slots."),
 		ready:             set.NewGauge("ready", "Whether the router can do its whole job."),
 		leader:            set.NewGauge("leader", "Whether the lighthouse accepts registrations."),
 		topologyVersion:   set.NewGauge("topology_version", "Version of the installed topology."),
@@ -189,7 +189,7 @@ func (r *Router) updateGauges(report *status.Report) {
 	g.clockOffset.Set(report.ClockOffset.Seconds())
 	g.draining.Set(toNumber[report.Draining])
 	g.revocationsUncommitted.Set(toNumber[r.distributor.IsListUncommitted()])
-	g.retiring.Set(toNumber[report.Retiring])
+	g.retiring.Set(toNumber[report.IsDispensable()])
 	g.homeReachable.Reset()
 	for home, isReachable := range r.getHomeReachability(r.configuration.Load().View) {
 		g.homeReachable.WithLabelValues(strconv.Itoa(int(home))).Set(toNumber[isReachable])

@@ -155,12 +155,18 @@ func (n *network) preparePortal(set string) topologyfile.RouterSpec {
 	}
 }
 
-// publishPortals adds portals to the topology, starts them, and returns the output of the publication.
-func (n *network) publishPortals(portals ...topologyfile.RouterSpec) string {
+// submitPortals adds portals to the topology, and returns the output of the publication.
+func (n *network) submitPortals(portals ...topologyfile.RouterSpec) string {
 	n.spec.Routers = append(n.spec.Routers, portals...)
 	require.NoError(n.tb, tomlfile.Write(n.GetTopologyPath(), n.spec))
 	changes := n.runCommand(n.binary, "authority", "--dir", n.GetAuthorityPath(), "publish", n.GetTopologyPath(), "--output", n.Path)
 	n.runCommand(n.binary, "router", "submit", "--admin", n.Routers[0].AdminAddress, filepath.Join(n.Path, "topology.update"))
+	return changes
+}
+
+// publishPortals is submitPortals, and then starts the portals.
+func (n *network) publishPortals(portals ...topologyfile.RouterSpec) string {
+	changes := n.submitPortals(portals...)
 	for _, portal := range portals {
 		localphonetest.StartProcess(n.tb, n.binary, "router", "--config", n.getRouterPath(portal.Name, bundle.ConfigFile))
 	}

@@ -77,7 +77,7 @@ func NewServer(issuer *Issuer, logger *slog.Logger) *Server {
 // HandlePing takes the time of a lighthouse's ping, and returns the faults for its reply.
 func (s *Server) HandlePing(lighthouseTime time.Time) enrollment.IssuerFaults {
 	s.clocks.confirmTime(s.readClock(), lighthouseTime)
-	return enrollment.IssuerFaults{HasStorageError: s.storage.hasError(s.readClock()), LacksLeader: s.lacksLeader.Load()}
+	return enrollment.IssuerFaults{HasStorageError: s.checkStall() || s.storage.hasError(s.readClock()), LacksLeader: s.lacksLeader.Load()}
 }
 
 // Serve runs until ctx ends or the database is outdated or damaged, and closes socket.
@@ -107,11 +107,11 @@ func (s *Server) Serve(ctx context.Context, socket net.PacketConn) error {
 			for range len(queue) {
 				events = append(events, <-queue)
 			}
-			err = s.handleEvents(events)
+			err = s.accessStorage(func() error { return s.handleEvents(events) })
 		case <-ticker.C:
 			s.proposals.removeExpired(s.readClock())
 			s.checkCoverage(s.readClock())
-			err = s.refreshStorage()
+			err = s.accessStorage(s.refreshStorage)
 		}
 		if errors.Is(err, ErrOutdatedDatabase) || errors.Is(err, errDamagedDatabase) {
 			return errors.Join(err, socket.Close(), reader.Wait())

@@ -10,6 +10,8 @@ const (
 	IssuerPollLifetime = 4 * IssuerPollInterval
 	// IssuerCoverageTimeout is how long a slot may lack a polling leader before the issuer reports that. It outlasts an election.
 	IssuerCoverageTimeout = 10 * time.Second
+	// IssuerStallTimeout is how long the issuer may wait for its database before it reports a storage error. A transaction takes milliseconds.
+	IssuerStallTimeout = 15 * time.Second
 	// CancellationTimeout bounds the time for which `mist issuer cancel` waits without any commit.
 	CancellationTimeout = 20 * time.Second
 	// CodeRowMargin is how long a row outlasts its code, so that clocks which are ahead by less erase no row of a valid code.
@@ -22,4 +24,6 @@ const (
 	// each MiB of the file. That allows 200 ms for each commit of 512 entries, and the transfer.
 	ListCommitTimeout    = 30 * time.Second
 	ListCommitTimePerMiB = 30 * time.Second
+	// SubmissionLinkTimeout is how long a submission waits for the links of a router that may just have started.
+	SubmissionLinkTimeout = 5 * time.Second
 )

@@ -6,7 +6,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,32 +14,32 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/router/status"
 	"github.com/vanterra/mist/internal/testutil/clustertest"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 	"github.com/vanterra/mist/internal/testutil/moduletest"
 )
 
 func TestGroupDownAlertFiresForMoreThanADay(t *testing.T) {
 	promtool := localphonetest.RequireProgram(t, "promtool", "prometheus")
-	knownissue.ExpectFailure(t, `got: nil`, func(t *testing.T) {
-		path := filepath.Join(t.TempDir(), "test.yml")
-		require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `
+	path := filepath.Join(t.TempDir(), "test.yml")
+	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `
 rule_files: [%q]
 evaluation_interval: 4m
 tests:
   - interval: 4m
     input_series:
-      - {series: 'up{job="mist",instance="a"}', values: 1x1 0x400}
+      - {series: 'up{job="mist",instance="a"}', values: 1x1 0x1600}
       - {series: 'mist_info{instance="a",level="lighthouse",group="1",group_name="x"}', values: 1x1 stale}
       - {series: 'mist_ready{instance="a"}', values: 1x1 stale}
     promql_expr_test:
       - expr: count(ALERTS{alertname="MistGroupDown",alertstate="firing"})
         eval_time: 25h
         exp_samples: [{labels: "{}", value: 1}]
+      - expr: count(ALERTS{alertname="MistGroupDown",alertstate="firing"})
+        eval_time: 100h
+        exp_samples: [{labels: "{}", value: 1}]
 `, moduletest.GetPath(t, "deploy/alerts.yml")), 0o600))
-		output, err := exec.CommandContext(t.Context(), promtool, "test", "rules", path).CombinedOutput()
-		require.NoError(t, err, "%s", output)
-	})
+	output, err := exec.CommandContext(t.Context(), promtool, "test", "rules", path).CombinedOutput()
+	require.NoError(t, err, "%s", output)
 }
 
 // publishNewLighthouseGroup returns the routers of the group, which do not run yet.
@@ -58,40 +57,43 @@ func (n *network) publishNewLighthouseGroup() (added []topologyfile.RouterSpec) 
 func TestSubmissionToAnAddedRouterFailsOrReachesTheOldOnes(t *testing.T) {
 	clustertest.SkipIfShort(t)
 	t.Parallel()
-	knownissue.ExpectFailure(t, "the accepted update has not reached an old router", func(t *testing.T) {
-		n := startCluster(t, cluster.Options{})
-		added := n.publishNewLighthouseGroup()
-		for _, router := range added {
-			n.startRouter(&router)
-		}
-		if _, err := runMist(t, "router", "submit", "--admin", added[0].AdminAddress, n.getUpdatePath()); err != nil {
-			return
-		}
-		require.Eventually(t, func() bool {
-			report, err := status.Fetch(t.Context(), n.ListRouters(topology.Spine)[0].AdminAddress)
-			return err == nil && report.Updates["topology"] == 2
-		}, 3*time.Second, pollInterval, "the accepted update has not reached an old router")
-	})
+	n := startCluster(t, cluster.Options{})
+	added := n.publishNewLighthouseGroup()
+	for _, router := range added {
+		n.startRouter(&router)
+	}
+	submitUpdate := func() error {
+		_, err := runMist(t, "router", "submit", "--admin", added[0].AdminAddress, n.getUpdatePath())
+		return err
+	}
+	require.ErrorContains(t, submitUpdate(), "submit it to a router that ran before")
+	report, err := status.Fetch(t.Context(), added[0].AdminAddress)
+	require.NoError(t, err)
+	require.Empty(t, report.Updates, "a repeated submission would be accepted")
+	n.submitUpdate(n.ListRouters(topology.Spine)[0])
+	require.Eventually(t, func() bool { return submitUpdate() == nil }, timeout, pollInterval)
 }
 
 // The alerts omit each router whose mist_retiring is 1.
 func TestRetiringLighthouseIsMonitoredWhileItServesMembers(t *testing.T) {
 	clustertest.SkipIfShort(t)
 	t.Parallel()
-	knownissue.ExpectFailure(t, "the alerts omit a lighthouse that serves members", func(t *testing.T) {
-		n := startCluster(t, cluster.Options{})
-		old := n.ListRouters(topology.Lighthouse)
-		for _, router := range old {
-			n.findSpec(router.Name).Retiring = true
-		}
-		n.publishNewLighthouseGroup() // No slot can move, because the new group does not start.
-		n.submitUpdate(old[0])
-		var latest *status.Report
-		n.waitForReports(old[:1], timeout, func(report *status.Report) bool {
-			latest = report
-			return report.TopologyVersion == 2
-		})
-		require.Contains(t, latest.Metrics, "mist_retiring")
-		require.Zero(t, latest.Metrics["mist_retiring"], "the alerts omit a lighthouse that serves members")
+	n := startCluster(t, cluster.Options{})
+	old := n.ListRouters(topology.Lighthouse)
+	for _, router := range old {
+		n.findSpec(router.Name).Retiring = true
+	}
+	added := n.publishNewLighthouseGroup() // No slot can move until the new group starts.
+	n.submitUpdate(old[0])
+	var latest *status.Report
+	n.waitForReports(old[:1], timeout, func(report *status.Report) bool {
+		latest = report
+		return report.TopologyVersion == 2
 	})
+	require.Contains(t, latest.Metrics, "mist_retiring")
+	require.Zero(t, latest.Metrics["mist_retiring"], "the alerts omit a lighthouse that serves members")
+	for _, router := range added {
+		n.startRouter(&router)
+	}
+	n.waitForReports(old, timeout, func(report *status.Report) bool { return report.Metrics["mist_retiring"] == 1 })
 }
