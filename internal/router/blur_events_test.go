@@ -20,5 +20,5 @@ func TestCountsOfRedirectsAndTombstonesAreBlurred(t *testing.T) {
 func TestCountOfRejectedPeersIsExact(t *testing.T) {
 	set, readValues := newBlurredSet(t)
 	set.GetEventCounter("link_peer_rejected").Inc()
-	require.EqualValues(t, 1, readValues()[`mist_events_total{event="link_peer_rejected"}`])
+	require.InDelta(t, 1, readValues()[`mist_events_total{event="link_peer_rejected"}`], 0)
 }

@@ -20,7 +20,7 @@ func TestUnlistedPortalThatRefusesWebSocketsIsNotReady(t *testing.T) {
 		return
 	}
 	n := startNetwork(t, 0)
-	portal := n.preparePortal("c")
+	portal := n.preparePortal("a")
 	n.submitPortals(portal)
 	localphonetest.StartProcess(t, setpriv, "--bounding-set", "-net_admin,-net_raw", n.binary, "router", "--config", n.getRouterPath(portal.Name, bundle.ConfigFile))
 	ctx := t.Context()

@@ -109,7 +109,7 @@ func TestPortalObtainsAndRenewsItsCertificate(t *testing.T) {
 		require.True(t, report.Ready)
 		require.Contains(t, report.WebSocketCertificateError, "no TLS certificate")
 		require.Contains(t, report.ACMEError, "connection refused")
-		require.EqualValues(t, 1, report.Metrics["mist_websocket_certificate_failure"])
+		require.InDelta(t, 1, report.Metrics["mist_websocket_certificate_failure"], 0)
 	}, localphonetest.Timeout, pollInterval)
 	routers := []*status.Router{{AdminAddress: config.Listen.Admin.String()}}
 	require.Contains(t, strings.Join(status.FetchNetwork(ctx, routers, time.Now()).Routers[0].Problems, "\n"), "websocket_acme: ")
@@ -122,5 +122,5 @@ func TestPortalObtainsAndRenewsItsCertificate(t *testing.T) {
 	report, err := portal.FetchStatus(ctx)
 	require.NoError(t, err)
 	require.Empty(t, report.ListWebSocketCertificateProblems())
-	require.EqualValues(t, second.NotAfter.Unix(), report.Metrics["mist_websocket_certificate_expiry_timestamp_seconds"])
+	require.InDelta(t, second.NotAfter.Unix(), report.Metrics["mist_websocket_certificate_expiry_timestamp_seconds"], 0)
 }

@@ -2,7 +2,6 @@ package acme
 
 import (
 	"bytes"
-	"crypto/ecdsa"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
@@ -96,7 +95,7 @@ func (a *testAuthority) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	case "/finalize":
 		var payload struct{ CSR string }
 		a.decodeField(signed.Payload, &payload)
-		a.issueCertificate(payload.CSR)
+		assert.NoError(a.t, a.issueCertificate(payload.CSR))
 		body = `{"status":"valid","certificate":"URL/certificate"}`
 	case "/certificate":
 		_ = pem.Encode(writer, &pem.Block{Type: "CERTIFICATE", Bytes: a.issued})
@@ -114,17 +113,19 @@ func (a *testAuthority) decodeField(field string, value any) {
 	assert.NoError(a.t, json.Unmarshal(decoded, value))
 }
 
-func (a *testAuthority) issueCertificate(encodedRequest string) {
+func (a *testAuthority) issueCertificate(encodedRequest string) error {
 	decoded, _ := base64.RawURLEncoding.DecodeString(encodedRequest) // The parser refuses the result of an error.
 	request, err := x509.ParseCertificateRequest(decoded)
-	if !assert.NoError(a.t, err) {
-		return
+	if err != nil {
+		return err
 	}
 	key, err := generateKey()
-	assert.NoError(a.t, err)
+	if err != nil {
+		return err
+	}
 	template := &x509.Certificate{DNSNames: request.DNSNames, NotBefore: time.Now(), NotAfter: time.Now().Add(certificateLifetime)}
-	a.issued, err = x509.CreateCertificate(rand.Reader, template, template, request.PublicKey.(*ecdsa.PublicKey), key)
-	assert.NoError(a.t, err)
+	a.issued, err = x509.CreateCertificate(rand.Reader, template, template, request.PublicKey, key)
+	return err
 }
 
 // startManager returns a Manager after its first poll, which happens after offset.
