@@ -19,7 +19,7 @@
 //     and its port is not visible, it gets an INFO after every 30 s without relayed media, and a re-INVITE if it refuses that.
 //     Without relayed media and a visible port, an INFO that it ignores for 32 s causes a re-INVITE as well.
 //   - The softphone restarts, and registers or dials: The old call ends within 5 s, or within 33 s if its old socket
-//     is silent but not known to be closed, as on another host. An incoming call that still rings reaches it.
+//     is silent but not known to be closed, as on another host. An incoming call reaches it while the caller waits.
 //   - The softphone stalls for less than 32 s: The call continues, also if another softphone registers or dials.
 //   - The softphone's address or connection changes: The call follows its next REGISTER or request in the dialog.
 //   - The gateway restarts: It reads sip-state.json in the profile, or else sip-state-copy.json. It keeps the

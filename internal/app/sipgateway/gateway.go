@@ -68,8 +68,8 @@ type Gateway struct {
 
 	// registrationConfirmed holds an element after the response to a REGISTER.
 	registrationConfirmed chan struct{}
-	// reports holds the incoming calls that have ended before a softphone showed them.
-	reports chan report
+	// reports holds the gateway's own reports until deliverReports takes them.
+	reports chan *report
 
 	// dialMutex guards lastDialTime.
 	dialMutex    sync.Mutex
@@ -126,7 +126,7 @@ func Listen(config Config) (*Gateway, error) {
 	g := &Gateway{
 		config: config, address: sipEndpoint.GetAddress(), endpoint: sipEndpoint, bindingsChanged: make(chan struct{}, 1),
 		authenticator: authenticator{password: config.Password}, calls: newCallTable(int(config.MaxCalls)),
-		registrationConfirmed: make(chan struct{}, 1), reports: make(chan report, maxQueuedReportCount),
+		registrationConfirmed: make(chan struct{}, 1), reports: make(chan *report, maxQueuedReportCount),
 	}
 	g.loadState()
 	return g, nil

@@ -249,8 +249,9 @@ func (r *ringer) cancelBranches(shouldCancel func(*branch) bool, headers ...sip.
 	}
 }
 
+// cancelSilentBranches keeps them until a softphone has rung, because a crashed one may return while the caller waits.
 func (r *ringer) cancelSilentBranches(since clock.Time) {
-	r.cancelBranches(func(b *branch) bool { return b.isSilentSince(since) })
+	r.cancelBranches(func(b *branch) bool { return r.hasRung && b.isSilentSince(since) })
 }
 
 // hasFailedVerification is false for a softphone that rings and merely stalls, whatever other softphones do.
@@ -260,7 +261,8 @@ func (r *ringer) hasFailedVerification(b *branch) bool {
 
 func (r *ringer) probeBranches() {
 	for invite, b := range r.branches {
-		if b.isRedirected { // No timer repeats an INVITE that has had a provisional response.
+		// No timer repeats an INVITE over TCP or after a provisional response, and that of UDP backs off to 16 s.
+		if b.isRedirected || b.isSilentSince(clock.Now().Add(-timing.SIPProbeInterval-timing.SIPResponseTimeout)) && b.ringing == nil {
 			invite.transaction.RetransmitRequest()
 		}
 		r.gateway.sendSoftphoneProbe(b.softphone, b.recordResponse)
@@ -338,6 +340,11 @@ func (r *ringer) handleRequest(t serverTransaction) {
 
 func (r *ringer) handleResponse(invite *clientInvite, response *sip.Response) {
 	b := r.branches[invite]
+	// A transaction that the endpoint has refused ends at once.
+	if b != nil && response == nil && !r.hasRung && time.Since(invite.transactionTime) > sip.T1 {
+		r.startInviteTransaction(invite, b.dialog.flow)
+		return
+	}
 	if b == nil || response == nil {
 		delete(r.branches, invite)
 		return

@@ -17,7 +17,9 @@ const maxDialogsPerInvite = 16
 // responds late still gets its CANCEL, or its ACK and BYE.
 type clientInvite struct {
 	endpoint            *endpoint.Endpoint
+	request             *sip.Request
 	transaction         *endpoint.ClientTransaction
+	transactionTime     time.Time
 	isInitial, hasOffer bool
 	// viaBranch identifies the transaction.
 	viaBranch string
@@ -27,9 +29,10 @@ type clientInvite struct {
 	mutex  sync.Mutex
 	dialog dialog
 	// cancelRequest is nil once it is sent or a final response has arrived.
-	cancelRequest               *sip.Request
-	cancelHeaders               []sip.Header
-	hasProvisional, isCancelled bool
+	cancelRequest *sip.Request
+	cancelHeaders []sip.Header
+	// mayCancel is set once a CANCEL cannot overtake the INVITE.
+	mayCancel, isCancelled bool
 	// success is the first 2xx, until it is acknowledged.
 	success *sip.Response
 	// acknowledgments maps the tag of each 2xx to its ACK, which is nil for success.
@@ -48,11 +51,19 @@ func (b *bridge) sendInvite(d *dialog, offer []byte, headers ...sip.Header) *cli
 		endpoint: b.gateway.endpoint, isInitial: b.isIncoming && d.localSequence == 0, hasOffer: len(offer) > 0,
 		abandoned: make(chan struct{}), acknowledgments: map[string]*sip.Request{},
 	}
-	request := d.newRequest(sip.INVITE, offer, append(listCapabilities(d.newContact()), headers...)...)
+	i.request = d.newRequest(sip.INVITE, offer, append(listCapabilities(d.newContact()), headers...)...)
 	i.dialog, i.cancelRequest = *d, d.newRequest(sip.CANCEL, nil)
-	i.cancelRequest.Via().Params = request.Via().Params.Clone()
-	i.viaBranch = getParameter(request.Via().Params, "branch")
-	i.transaction = i.endpoint.SendRequest(request, d.flow, func(response *sip.Response) {
+	i.cancelRequest.Via().Params = i.request.Via().Params.Clone()
+	i.viaBranch = getParameter(i.request.Via().Params, "branch")
+	b.startInviteTransaction(i, d.flow)
+	return i
+}
+
+// startInviteTransaction sends the request of i. After a timeout it may be called again, which the softphone
+// cannot tell from a retransmission.
+func (b *bridge) startInviteTransaction(i *clientInvite, flow endpoint.Flow) {
+	i.transactionTime = time.Now()
+	i.transaction = i.endpoint.SendRequest(i.request.Clone(), flow, func(response *sip.Response) {
 		if response == nil || i.handleResponse(response) {
 			select {
 			case b.responses <- inviteResponse{i, response}:
@@ -60,7 +71,6 @@ func (b *bridge) sendInvite(d *dialog, offer []byte, headers ...sip.Header) *cli
 			}
 		}
 	})
-	return i
 }
 
 // handleResponse reports whether the call must see response.
@@ -68,7 +78,7 @@ func (i *clientInvite) handleResponse(response *sip.Response) bool {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if response.IsProvisional() {
-		i.hasProvisional = true
+		i.mayCancel = true
 		i.sendCancelIfDue()
 		return true
 	}
@@ -117,9 +127,8 @@ func (i *clientInvite) refuseSuccess(response *sip.Response) {
 	}
 }
 
-// sendCancelIfDue waits for a provisional response (RFC 3261, 9.1).
 func (i *clientInvite) sendCancelIfDue() {
-	if i.isCancelled && i.hasProvisional && i.cancelRequest != nil {
+	if i.isCancelled && i.mayCancel && i.cancelRequest != nil {
 		for _, header := range i.cancelHeaders {
 			i.cancelRequest.AppendHeader(header)
 		}
@@ -129,12 +138,22 @@ func (i *clientInvite) sendCancelIfDue() {
 }
 
 // abandon detaches the INVITE from its call. It must be called at most once. The CANCEL gets cancelHeaders.
+//
+// A later retransmission could ring a restarted softphone for a call that has ended. Without one, nothing repeats a
+// lost provisional response, so the CANCEL waits for that (RFC 3261, 9.1) for at most one round trip.
 func (i *clientInvite) abandon(shouldCancel bool, cancelHeaders ...sip.Header) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	close(i.abandoned)
+	i.transaction.StopRetransmissions()
 	i.isCancelled, i.cancelHeaders = shouldCancel, cancelHeaders
 	i.sendCancelIfDue()
+	time.AfterFunc(sip.T1, func() {
+		i.mutex.Lock()
+		defer i.mutex.Unlock()
+		i.mayCancel = true
+		i.sendCancelIfDue()
+	})
 	if i.success != nil {
 		i.refuseSuccess(i.success)
 	}

@@ -121,7 +121,7 @@ func (c *call) getNextTimer() clock.Time {
 	if !c.isActive() {
 		return clock.Never
 	}
-	return min(c.timer, c.silenceTimer, c.deadline, c.getReceiptTimer(), c.getCutTimer(), c.getAckTimer(), c.getMessageTimer(), c.getTenureCheckTimer(), c.getHeartbeatTimer(), c.getWatchTimer())
+	return min(c.timer, c.silenceTimer, c.deadline, c.getReceiptTimer(), c.getCutTimer(), c.getAckTimer(), c.getMessageTimer(), c.getTenureCheckTimer(), c.getHeartbeatTimer(), c.getWatchTimer(), c.getDeferredRingTimer())
 }
 
 func (c *call) advance(now clock.Time) {
@@ -153,7 +153,7 @@ func (c *call) advance(now clock.Time) {
 }
 
 func (c *call) checkDeadline(now clock.Time) {
-	if now < c.deadline {
+	if now < min(c.deadline, c.getDeferredRingTimer()) {
 		return
 	}
 	switch c.state {

@@ -18,6 +18,14 @@ func (p *Phone) ConfirmRinging(now clock.Time, id CallID) error {
 	return err
 }
 
+// getDeferredRingTimer returns when a call that awaits ConfirmRinging ends, unless its caller transmits again.
+func (c *call) getDeferredRingTimer() clock.Time {
+	if c.state != stateRinging || !c.isSuppressed {
+		return clock.Never
+	}
+	return max(c.tenureCheckTime, c.receiveTime).Add(timing.DeferredRingTimeout)
+}
+
 // Answer accepts a ringing call, and implies AcknowledgeCall. EventCalleeConnected or EventCallEnd follows, unless the
 // caller stays silent.
 func (p *Phone) Answer(now clock.Time, id CallID, description []byte) error {
@@ -77,6 +85,9 @@ func (c *call) handleRepeatedInvite(now clock.Time, via path, delivery *signalin
 		if c.state == stateClaiming {
 			c.deadline = c.attempt.Invite.getClaimDeadline(c.phone.visit.estimate.roundTrip)
 		}
+	}
+	if c.state == stateRinging && c.isSuppressed {
+		c.receiveTime = now
 	}
 	switch {
 	case c.handleGrant(now, delivery):

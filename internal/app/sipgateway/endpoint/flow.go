@@ -44,8 +44,8 @@ func (f Flow) HasSameSocket(other Flow) bool {
 type flowWriter struct {
 	endpoint *Endpoint
 	flow     atomic.Pointer[Flow]
-	// omittedMessage, unless nil, is never sent.
-	omittedMessage sip.Message
+	// omittedRequest, unless nil, is not sent.
+	omittedRequest atomic.Pointer[sip.Request]
 }
 
 func (e *Endpoint) newFlowWriter(flow Flow) *flowWriter {
@@ -55,7 +55,7 @@ func (e *Endpoint) newFlowWriter(flow Flow) *flowWriter {
 }
 
 func (w *flowWriter) WriteMsg(message sip.Message) error {
-	if message != w.omittedMessage {
+	if message != sip.Message(w.omittedRequest.Load()) {
 		w.endpoint.SendMessage(message, *w.flow.Load())
 	}
 	return nil

@@ -146,7 +146,7 @@ func (e *Endpoint) SendRequest(request *sip.Request, flow Flow, handleResponse f
 // ResumeRequest is SendRequest for a request that a previous process has sent. It never sends request.
 func (e *Endpoint) ResumeRequest(request *sip.Request, flow Flow, handleResponse func(*sip.Response)) *ClientTransaction {
 	writer := e.newFlowWriter(flow)
-	writer.omittedMessage = request
+	writer.omittedRequest.Store(request)
 	return e.startTransaction(request, writer, handleResponse)
 }
 
@@ -168,7 +168,9 @@ func (e *Endpoint) startTransaction(request *sip.Request, writer *flowWriter, ha
 			t.receiveResponses()
 			e.mutex.Lock()
 			defer e.mutex.Unlock()
-			delete(e.clientTransactions, key)
+			if e.clientTransactions[key] == t { // A later transaction may repeat request.
+				delete(e.clientTransactions, key)
+			}
 		})
 	}
 	if !e.isClosed {
@@ -224,6 +226,9 @@ func (t *ClientTransaction) RetransmitRequest() {
 		_ = t.writer.WriteMsg(t.machine.Origin())
 	}
 }
+
+// StopRetransmissions prevents every further transmission of the request. The transaction still delivers its responses.
+func (t *ClientTransaction) StopRetransmissions() { t.writer.omittedRequest.Store(t.machine.Origin()) }
 
 func (e *Endpoint) handleResponse(response *sip.Response) {
 	key, _ := sip.ClientTxKeyMake(response) // No transaction has the empty key.
