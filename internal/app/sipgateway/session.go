@@ -49,7 +49,7 @@ func (s *session) relayCall(ctx context.Context) {
 			s.startNextExchange(ctx)
 		}
 		s.mediaPort.setDescription(s.atSoftphone.softphone)
-		s.translator.media.SetDescriptions(s.atSoftphone.softphone, s.atPeer.peer)
+		s.translator.media.SetDescriptions(s.atSoftphone.softphone, s.atPeer.peer, s.dialog.flow.Address.Addr())
 		s.gateway.calls.setConfirmed(s.bridge, !s.liveness.isVerifying && !s.needsRefresh)
 		s.gateway.calls.setStoredCall(s.bridge, storedCall{Dialogs: []storedDialog{newStoredDialog(&s.dialog)}})
 		var retransmit, acknowledgmentTimeout <-chan time.Time

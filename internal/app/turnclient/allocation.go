@@ -64,7 +64,7 @@ func connect(ctx context.Context, server client.ICEServer, dialer Dialer) (*Allo
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
 		defer close(a.done)
-		cancel(a.readConnection(cancel))
+		cancel(a.readConnection(cancel, dialer.reportResponse))
 	}()
 	return a, ctx, nil
 }
@@ -143,12 +143,13 @@ func IsForbiddenPeer(err error) bool {
 }
 
 // readConnection replaces turn.Client.Listen, which stops at the first malformed message.
-func (a *Allocation) readConnection(cancelRequest context.CancelCauseFunc) error {
+func (a *Allocation) readConnection(cancelRequest context.CancelCauseFunc, reportResponse func()) error {
 	for buffer := make([]byte, 1<<17); ; { // It holds the longest message of a stream.
 		size, source, err := a.connection.ReadFrom(buffer)
 		if err != nil {
 			return err
 		}
+		reportResponse()
 		if isAllocationMismatch(buffer[:size]) {
 			cancelRequest(errAllocationMismatch) // turn.Client discards an unsigned 437, or hides its code.
 		}

@@ -22,6 +22,8 @@ type Dialer struct {
 	LocalAddress netip.Addr
 	// RoundTrip is that of the access link. It extends the timeouts.
 	RoundTrip time.Duration
+	// OnResponse, unless nil, is called whenever the server has sent data. The calls may be concurrent.
+	OnResponse func()
 
 	// getProxy, unless nil, returns the proxy for TCP and TLS, or nil.
 	getProxy func(target *url.URL) (*url.URL, error)
@@ -44,8 +46,38 @@ func (d Dialer) GetRequestTimeout(serverURL string) time.Duration {
 	return d.getAllocationTimeout()
 }
 
+// GetResponseTimeout returns the time in which Allocate causes the first call of OnResponse, if the server at serverURL runs.
+func (d Dialer) GetResponseTimeout(serverURL string) time.Duration {
+	d, _ = d.selectProxy(serverURL) // Allocate reports the error.
+	return timing.TURNResponseTimeout + d.getAccessDelay(timing.TURNResponseRoundTrips)
+}
+
 func (d Dialer) getAllocationTimeout() time.Duration {
-	return timing.TURNAllocationTimeout + time.Duration(timing.TURNAllocationRoundTrips+proxyurl.CountExtraRoundTrips(d.proxyURL))*d.RoundTrip
+	return timing.TURNAllocationTimeout + d.getAccessDelay(timing.TURNAllocationRoundTrips)
+}
+
+func (d Dialer) getAccessDelay(roundTripCount int) time.Duration {
+	return time.Duration(roundTripCount+proxyurl.CountExtraRoundTrips(d.proxyURL)) * d.RoundTrip
+}
+
+func (d Dialer) reportResponse() {
+	if d.OnResponse != nil {
+		d.OnResponse()
+	}
+}
+
+// observedConn reports the TLS handshake, which precedes the first TURN message by a round trip or two.
+type observedConn struct {
+	net.Conn
+	reportResponse func()
+}
+
+func (c observedConn) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	if size > 0 {
+		c.reportResponse()
+	}
+	return size, err
 }
 
 func (d Dialer) dialServer(ctx context.Context, serverURL string) (net.Conn, error) {
@@ -60,7 +92,7 @@ func (d Dialer) dialServer(ctx context.Context, serverURL string) (net.Conn, err
 	if err != nil || endpoint.Transport != "tls" {
 		return connection, err
 	}
-	return startTLS(ctx, connection, endpoint.GetAddress())
+	return startTLS(ctx, observedConn{connection, d.reportResponse}, endpoint.GetAddress())
 }
 
 func (d Dialer) dialStream(ctx context.Context, address string) (net.Conn, error) {

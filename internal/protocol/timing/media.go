@@ -19,6 +19,14 @@ const (
 	TURNAllocationTimeout = 4 * time.Second
 	// TURNAttemptDelay is how long the attempt at one URL runs before that at the server's next URL starts too.
 	TURNAttemptDelay = time.Second
+	// TURNSilentAttemptDelay and the round trip of the access link replace TURNAttemptDelay while the server has sent nothing. It
+	// includes the TURN library's first retransmission.
+	TURNSilentAttemptDelay = 250 * time.Millisecond
+	// TURNResponseTimeout bounds the time from an attempt's start to the server's first byte, over any distance. It covers two
+	// round trips of 500 ms, which exceeds the delay between any two sites. TURNResponseRoundTrips of the access link are added to it.
+	TURNResponseTimeout = time.Second
+	// TURNResponseRoundTrips counts TCP, an HTTP proxy and the first request.
+	TURNResponseRoundTrips = 3
 	// TURNAllocationRoundTrips counts TCP, an HTTP proxy, TLS and the two requests of an allocation.
 	TURNAllocationRoundTrips = 5
 	// TURNSetupTimeout and TURNSetupRoundTrips bound the attempts at all servers. The latter cover a silent server and

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,7 +24,13 @@ func (s streamAllocations) closeAll() {
 	}
 }
 
-type allocateFunc func(ctx context.Context) (streamAllocations, error)
+type allocateFunc func(ctx context.Context, dialer turnclient.Dialer) (streamAllocations, error)
+
+// attemptDelay is how long an attempt runs before the next starts too.
+type attemptDelay struct {
+	// silent applies until the server's first response, and total afterwards.
+	silent, total time.Duration
+}
 
 // attemptGroup runs overlapping attempts. The first that succeeds cancels the others.
 type attemptGroup struct {
@@ -41,11 +48,18 @@ func newAttemptGroup(ctx context.Context) (*attemptGroup, context.Context) {
 }
 
 // startAttempt returns when allocate has returned or has run for delay.
-func (g *attemptGroup) startAttempt(ctx context.Context, delay time.Duration, allocate allocateFunc) {
-	done := make(chan struct{})
+func (g *attemptGroup) startAttempt(ctx context.Context, dialer turnclient.Dialer, delay attemptDelay, allocate allocateFunc) {
+	done, outerOnResponse := make(chan struct{}), dialer.OnResponse
+	var hasResponse atomic.Bool
+	dialer.OnResponse = func() {
+		hasResponse.Store(true)
+		if outerOnResponse != nil {
+			outerOnResponse()
+		}
+	}
 	g.goroutines.Go(func() {
 		defer close(done)
-		allocations, err := allocate(ctx)
+		allocations, err := allocate(ctx, dialer)
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
 		if g.first != (streamAllocations{}) {
@@ -56,7 +70,13 @@ func (g *attemptGroup) startAttempt(ctx context.Context, delay time.Duration, al
 	})
 	select {
 	case <-done:
-	case <-time.After(delay):
+	case <-time.After(delay.silent):
+	}
+	if hasResponse.Load() {
+		select {
+		case <-done:
+		case <-time.After(delay.total - delay.silent):
+		}
 	}
 }
 
@@ -75,19 +95,27 @@ type serverSearch struct {
 	allocate      func(ctx context.Context, urls []client.ICEServer, dialer turnclient.Dialer) (streamAllocations, error)
 }
 
-// allocateAtAnyServer starts at the next server when the previous one has failed or has used up getServerTimeout. Its
-// retries and direct fallbacks continue meanwhile. An earlier start would favor near servers, which reveals the phone's location.
+// allocateAtAnyServer starts at the next server when the previous one has failed or has used up getServerDelay. Its
+// retries and direct fallbacks continue meanwhile, but count only if the next server does not succeed in its own time. An earlier
+// start, or a race after a stall of the access link, would favor near servers, which reveals the phone's location.
 func (s serverSearch) allocateAtAnyServer(ctx context.Context) (streamAllocations, error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.TURNSetupTimeout+timing.TURNSetupRoundTrips*s.dialer.RoundTrip)
 	defer cancel()
 	attempts, ctx := newAttemptGroup(ctx)
 	hasFailed := map[string]bool{}
+	var latestDelayEnd atomic.Pointer[chan struct{}]
 	urls, serverErr := s.getServer(ctx)
 	for serverErr == nil && !hasFailed[urls[0].URL] {
-		attemptURLs := urls
-		attempts.startAttempt(ctx, getServerTimeout(urls, s.dialer), func(ctx context.Context) (streamAllocations, error) {
-			return s.allocate(ctx, attemptURLs, s.dialer)
+		attemptURLs, delayEnd := urls, make(chan struct{})
+		latestDelayEnd.Store(&delayEnd)
+		attempts.startAttempt(ctx, s.dialer, getServerDelay(urls, s.dialer), func(ctx context.Context, dialer turnclient.Dialer) (streamAllocations, error) {
+			allocations, err := s.allocate(ctx, attemptURLs, dialer)
+			if latest := *latestDelayEnd.Load(); latest != delayEnd {
+				<-latest
+			}
+			return allocations, err
 		})
+		close(delayEnd)
 		if ctx.Err() != nil {
 			break
 		}
@@ -105,20 +133,26 @@ func (s serverSearch) allocateAtAnyServer(ctx context.Context) (streamAllocation
 	}
 }
 
-// getServerTimeout returns the time in which allocateAtServer completes one request at each of urls.
-func getServerTimeout(urls []client.ICEServer, dialer turnclient.Dialer) (timeout time.Duration) {
+// getServerDelay returns the times in which allocateAtServer gets a first response, and completes one request, at each of urls.
+func getServerDelay(urls []client.ICEServer, dialer turnclient.Dialer) (delay attemptDelay) {
+	urlDelay := getURLDelay(dialer)
 	for index, url := range urls {
-		timeout = max(timeout, time.Duration(index)*timing.TURNAttemptDelay+dialer.GetRequestTimeout(url.URL))
+		delay.silent = max(delay.silent, time.Duration(index)*urlDelay.silent+dialer.GetResponseTimeout(url.URL))
+		delay.total = max(delay.total, time.Duration(index)*urlDelay.total+dialer.GetRequestTimeout(url.URL))
 	}
-	return timeout
+	return delay
+}
+
+func getURLDelay(dialer turnclient.Dialer) attemptDelay {
+	return attemptDelay{silent: min(timing.TURNSilentAttemptDelay+dialer.RoundTrip, timing.TURNAttemptDelay), total: timing.TURNAttemptDelay}
 }
 
 // allocateAtServer returns the first allocations that one of a server's urls gives, or else the last error. Each attempt
-// starts when the previous one has failed or has run for timing.TURNAttemptDelay, so the timeouts of silent URLs overlap.
+// starts when the previous one has failed or has run for getURLDelay, so the timeouts of silent URLs overlap.
 func allocateAtServer(ctx context.Context, urls []client.ICEServer, dialer turnclient.Dialer) (streamAllocations, error) {
 	attempts, ctx := newAttemptGroup(ctx)
 	for _, url := range urls {
-		attempts.startAttempt(ctx, timing.TURNAttemptDelay, func(ctx context.Context) (streamAllocations, error) {
+		attempts.startAttempt(ctx, dialer, getURLDelay(dialer), func(ctx context.Context, dialer turnclient.Dialer) (streamAllocations, error) {
 			return allocateAtURL(ctx, url, dialer)
 		})
 		if ctx.Err() != nil {

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,8 +37,10 @@ func TestSilentURLsDoNotExhaustTheSetupTimeout(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), timing.TURNSetupTimeout)
 	defer cancel()
-	allocations, err := allocateAtServer(ctx, urls, turnclient.Dialer{})
+	var hasResponse atomic.Bool
+	allocations, err := allocateAtServer(ctx, urls, turnclient.Dialer{OnResponse: func() { hasResponse.Store(true) }})
 	require.NoError(t, err)
+	require.True(t, hasResponse.Load())
 	defer allocations.closeAll()
 	for _, allocation := range allocations {
 		require.True(t, allocation.IsOpen())

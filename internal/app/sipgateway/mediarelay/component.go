@@ -8,20 +8,21 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vanterra/mist/internal/app/sipgateway/endpoint"
 	"github.com/vanterra/mist/internal/app/turnclient"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-// maxPacketSize exceeds the MTU of any path.
-const maxPacketSize = 2048
+// maxPacketSize holds 80 ms of L16 in stereo at 48 kHz, and fits coturn's buffer of 16 KiB with the TURN header. A longer packet is dropped.
+const maxPacketSize = 16000
 
 // route is where a component's packets go.
 type route struct {
 	allocation *turnclient.Allocation
 	// softphone and peer are the addresses in their descriptions.
 	softphone, peer netip.AddrPort
-	// loopbackSource replaces softphone for one that describes one of its addresses and sends from another.
-	loopbackSource netip.AddrPort
+	// source replaces softphone for one that describes one address and sends from another.
+	source netip.AddrPort
 	// refusedPeer has no permission. It gets no packets, because each would make the TURN client ask again.
 	refusedPeer netip.AddrPort
 }
@@ -36,6 +37,10 @@ type component struct {
 
 	mutex sync.Mutex
 	route route
+	// mappedHost is the source of the softphone's SIP messages if route.softphone is an address of a NAT, as after STUN.
+	mappedHost netip.Addr
+	// formerSource is route.source under the previous description. Its packets may still be in flight.
+	formerSource netip.AddrPort
 }
 
 func isDestination(address netip.AddrPort) bool {
@@ -55,11 +60,21 @@ func (c *component) getRoute() route {
 	return c.route
 }
 
-func (c *component) setDestinations(softphone, peer netip.AddrPort) {
+// isLocalAddress reports whether address belongs to this host.
+func isLocalAddress(address netip.Addr) bool {
+	return endpoint.ProbeUDPPort(netip.AddrPortFrom(address, 0)) == nil
+}
+
+// setDestinations takes the described addresses, and the source of the softphone's SIP messages.
+func (c *component) setDestinations(softphone, peer netip.AddrPort, softphoneHost netip.Addr) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if softphone != c.route.softphone {
-		c.route.softphone, c.route.loopbackSource = softphone, netip.AddrPort{}
+		c.formerSource, c.mappedHost = c.route.source, netip.Addr{}
+		c.route.softphone, c.route.source = softphone, netip.AddrPort{}
+		if softphone.Addr() != softphoneHost && !isLocalAddress(softphone.Addr()) {
+			c.mappedHost = softphoneHost
+		}
 	}
 	if peer != c.route.peer {
 		c.route.peer = peer
@@ -81,14 +96,16 @@ func (c *component) replaceAllocation(next *turnclient.Allocation) {
 func (c *component) admitSource(source netip.AddrPort) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if source.Addr().IsLoopback() && source.Port() == c.route.softphone.Port() && !c.route.loopbackSource.IsValid() {
-		c.route.loopbackSource = source
+	isMapped := source.Addr() == c.mappedHost || source.Addr().IsLoopback() && c.mappedHost.IsLoopback()
+	hasDescribedPort := source.Addr().IsLoopback() && source.Port() == c.route.softphone.Port()
+	if (isMapped || hasDescribedPort) && (!c.route.source.IsValid() || isMapped && c.route.source == c.formerSource) {
+		c.route.source = source
 	}
-	return source == c.route.loopbackSource || source.Addr() == c.route.softphone.Addr()
+	return source == c.route.source || source.Addr() == c.route.softphone.Addr()
 }
 
 func (c *component) forwardToPeer(canonicalName string) {
-	for buffer := make([]byte, maxPacketSize); ; {
+	for buffer := make([]byte, maxPacketSize+1); ; {
 		size, source, err := c.socket.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -96,7 +113,7 @@ func (c *component) forwardToPeer(canonicalName string) {
 			time.Sleep(timing.SIPSocketRetryInterval)
 			continue
 		}
-		if !c.admitSource(source) {
+		if size > maxPacketSize || !c.admitSource(source) {
 			continue
 		}
 		c.packetCount.Add(1)
@@ -116,8 +133,8 @@ func (c *component) forwardToSoftphone(a *turnclient.Allocation) {
 			return
 		}
 		current := c.getRoute()
-		if current.loopbackSource.IsValid() {
-			current.softphone = current.loopbackSource
+		if current.source.IsValid() {
+			current.softphone = current.source
 		}
 		if turnclient.ConvertAddress(source) == current.peer && isMedia(buffer[:size]) && isDestination(current.softphone) {
 			_, _ = c.socket.WriteToUDPAddrPort(buffer[:size], current.softphone) // A failure is a loss.

@@ -106,11 +106,12 @@ func (r *Relay) TranslateForSoftphone(text []byte) []byte {
 	})
 }
 
-// SetDescriptions directs the packets by the untranslated descriptions that are in effect.
-func (r *Relay) SetDescriptions(softphoneText, peerText []byte) {
+// SetDescriptions directs the packets by the untranslated descriptions that are in effect. softphoneHost is the source
+// of the softphone's SIP messages.
+func (r *Relay) SetDescriptions(softphoneText, peerText []byte, softphoneHost netip.Addr) {
 	softphone, peer := parseDescription(softphoneText), parseDescription(peerText)
 	r.visitComponents(func(streamIndex, index int, c *component) {
-		c.setDestinations(softphone.getEndpoint(streamIndex, index), peer.getEndpoint(streamIndex, index))
+		c.setDestinations(softphone.getEndpoint(streamIndex, index), peer.getEndpoint(streamIndex, index), softphoneHost)
 	})
 }
 

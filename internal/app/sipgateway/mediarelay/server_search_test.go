@@ -19,6 +19,10 @@ import (
 type fakeServer struct {
 	duration time.Duration
 	err      error
+	// responseDelay is the time until the first response.
+	responseDelay time.Duration
+	// isResultEmpty lets the search close a successful result, which it cannot do with a fake allocation.
+	isResultEmpty bool
 }
 
 type searchResult struct {
@@ -47,14 +51,15 @@ func runServerSearch(t *testing.T, roundTrip time.Duration, servers ...fakeServe
 				url := client.ICEServer{URL: getURL(result.failureCount)}
 				return []client.ICEServer{url, url, url}, nil
 			},
-			allocate: func(ctx context.Context, urls []client.ICEServer, _ turnclient.Dialer) (streamAllocations, error) {
+			allocate: func(ctx context.Context, urls []client.ICEServer, dialer turnclient.Dialer) (streamAllocations, error) {
 				index := indexes[urls[0].URL]
+				defer time.AfterFunc(servers[index].responseDelay, dialer.OnResponse).Stop()
 				select {
 				case <-time.After(servers[index].duration):
 				case <-ctx.Done():
 					return streamAllocations{}, ctx.Err()
 				}
-				if servers[index].err != nil {
+				if servers[index].err != nil || servers[index].isResultEmpty {
 					return streamAllocations{}, servers[index].err
 				}
 				return streamAllocations{&allocations[index]}, nil
@@ -76,9 +81,9 @@ func runServerSearch(t *testing.T, roundTrip time.Duration, servers ...fakeServe
 func TestWorkingServerIsFoundOnASlowLink(t *testing.T) {
 	for _, roundTrip := range []time.Duration{0, 700 * time.Millisecond, 2 * time.Second, timing.MaxRoundTrip} {
 		requestTimeout := timing.TURNAllocationTimeout + 5*roundTrip
-		// Only the third URL passes, through a proxy. At the frozen server, the direct fallback times out too.
+		// Only the third URL passes, through a proxy. The frozen server responds once, and then the direct fallback times out too.
 		working := fakeServer{duration: 2*timing.TURNAttemptDelay + 5*roundTrip}
-		frozen := fakeServer{2*timing.TURNAttemptDelay + 2*requestTimeout, os.ErrDeadlineExceeded}
+		frozen := fakeServer{duration: 2*timing.TURNAttemptDelay + 2*requestTimeout, err: os.ErrDeadlineExceeded}
 		require.Equal(t, searchResult{0, 0, roundTrip + working.duration}, runServerSearch(t, roundTrip, working, frozen))
 		expectedDuration := 2*roundTrip + 2*timing.TURNAttemptDelay + requestTimeout + working.duration
 		require.Equal(t, searchResult{1, 1, expectedDuration}, runServerSearch(t, roundTrip, frozen, working))
@@ -96,4 +101,28 @@ func TestNearServerDoesNotReplaceADistantOneThatAnswersInTime(t *testing.T) {
 func TestDirectFallbackContinuesAfterTheServerTimeout(t *testing.T) {
 	late := fakeServer{duration: 2*timing.TURNAttemptDelay + 2*timing.TURNAllocationTimeout}
 	require.Equal(t, searchResult{0, 1, late.duration}, runServerSearch(t, 0, late))
+}
+
+func TestServerThatIsDownDoesNotDelayTheAllocation(t *testing.T) {
+	result := runServerSearch(t, 50*time.Millisecond, fakeServer{duration: time.Minute, err: os.ErrDeadlineExceeded, responseDelay: time.Hour}, fakeServer{duration: 100 * time.Millisecond})
+	require.GreaterOrEqual(t, result.serverIndex, 0)
+	require.Less(t, result.duration, 2*time.Second, "the allocation took %s", result.duration)
+}
+
+func TestMostDistantServerIsNotTakenForSilent(t *testing.T) {
+	const accessRoundTrip, coreRoundTrip = 50 * time.Millisecond, 450 * time.Millisecond
+	// Only the third URL passes. Its first response follows the TCP handshake.
+	responseDelay := 2*(timing.TURNSilentAttemptDelay+accessRoundTrip) + 2*(accessRoundTrip+coreRoundTrip)
+	distant := fakeServer{duration: responseDelay + 3*(accessRoundTrip+coreRoundTrip), responseDelay: responseDelay}
+	require.Equal(t, searchResult{0, 0, accessRoundTrip + distant.duration}, runServerSearch(t, accessRoundTrip, distant, fakeServer{}))
+}
+
+func TestStallOfTheAccessLinkDoesNotFavorTheNearServer(t *testing.T) {
+	const stall, near, distant = 2 * time.Second, 10 * time.Millisecond, 800 * time.Millisecond
+	remainingStall := stall - 2*timing.TURNSilentAttemptDelay - timing.TURNResponseTimeout
+	for _, delays := range [][2]time.Duration{{near, distant}, {distant, near}} {
+		first := fakeServer{duration: stall + delays[0], responseDelay: stall + delays[0]/2, isResultEmpty: true}
+		second := fakeServer{duration: remainingStall + delays[1], responseDelay: remainingStall + delays[1]/2}
+		require.Equal(t, 1, runServerSearch(t, 0, first, second).serverIndex)
+	}
 }
