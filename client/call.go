@@ -57,6 +57,8 @@ type Call struct {
 	uncheckedMessage *queuedEvent
 	// isUnanswered is set for an incoming call until Answer.
 	isUnanswered bool
+	// isRingConfirmed is set by ConfirmRinging.
+	isRingConfirmed bool
 	// silenceChanged is closed and replaced when isPeerSilent changes.
 	isPeerSilent   bool
 	silenceChanged chan struct{}
@@ -190,7 +192,12 @@ func (c *Call) Acknowledge() error {
 
 // ConfirmRinging tells the caller that an incoming call rings. It has no effect unless
 // Options.DeferRinging is set, or the second time.
-func (c *Call) ConfirmRinging() error { return c.runOperation((*phone.Phone).ConfirmRinging) }
+func (c *Call) ConfirmRinging() error {
+	return c.runOperation(func(core *phone.Phone, now clock.Time, id phone.CallID) error {
+		c.isRingConfirmed = true
+		return core.ConfirmRinging(now, id)
+	})
+}
 
 // Ignore ends a ringing incoming call without telling the caller, who gets OutcomeTimedOut.
 func (c *Call) Ignore() error { return c.runOperation((*phone.Phone).Ignore) }

@@ -180,6 +180,9 @@ func (c *Call) recordReferredResult() {
 	case OutcomeConnected:
 		saved.UnansweredCount, c.phone.hotline.operator.answeredKey = 0, c.referralKey
 	case OutcomeTimedOut:
+		if c.phone.options.DeferRinging && !c.isRingConfirmed { // Nothing has rung, so the hotline skips this phone by itself.
+			return
+		}
 		if saved.UnansweredCount++; saved.UnansweredCount >= maxUnansweredRings && saved.State == OperatorAvailable {
 			saved.State, saved.Reason, saved.IsConfirmed = OperatorPaused, OperatorUnanswered, false
 		}

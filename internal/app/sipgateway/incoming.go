@@ -50,7 +50,11 @@ func (g *Gateway) deliverCall(ctx context.Context, call *client.Call) {
 	}
 	r := ringer{bridge: b, offer: b.translator.translateForSoftphone(call.GetPeerDescription()), branches: map[*clientInvite]*branch{}, callID: rand.Text()}
 	r.ringSoftphones(ctx)
-	if r.session != nil {
+	switch {
+	case r.session == nil:
+	case call.IsCallback():
+		r.session.acceptCallback(ctx)
+	default:
 		r.session.answerCall(ctx)
 	}
 }
@@ -388,7 +392,7 @@ func (r *ringer) startSession(invite *clientInvite, b *branch, response *sip.Res
 	r.dialog = b.dialog
 	r.dialog.applySuccess(response, true)
 	descriptions, timer := descriptionPair{softphone: b.description, peer: r.call.GetPeerDescription()}, parseSessionTimer(response)
-	r.session = &session{bridge: r.bridge, atSoftphone: descriptions, atPeer: descriptions, hasPeerChosenDirections: true, timer: timer, timerDue: timer.start()}
+	r.session = &session{bridge: r.bridge, callDone: r.call.Done(), atSoftphone: descriptions, atPeer: descriptions, hasPeerChosenDirections: true, timer: timer, timerDue: timer.start()}
 	if invite.hasOffer || len(b.description) == 0 {
 		invite.sendAcknowledgment(nil)
 		return

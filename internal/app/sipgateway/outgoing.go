@@ -88,7 +88,7 @@ func (b *bridge) placeCall(ctx context.Context, t serverTransaction, callee clie
 	}
 	b.pendingRequest = nil
 	descriptions := descriptionPair{softphone: offer, peer: b.call.GetPeerDescription()}
-	s := &session{bridge: b, atSoftphone: descriptions, atPeer: descriptions}
+	s := &session{bridge: b, callDone: b.call.Done(), atSoftphone: descriptions, atPeer: descriptions}
 	if s.acceptRequest(t, descriptions.peer) {
 		s.relayCall(ctx)
 	}

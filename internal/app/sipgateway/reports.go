@@ -23,7 +23,7 @@ type report struct {
 	time   time.Time
 	// summary starts the text.
 	summary string
-	// acknowledge makes the network erase the report.
+	// acknowledge makes the network erase the report. It is nil for one that the network does not have.
 	acknowledge func() error
 	// isCompleted is set once a softphone has accepted the report, or the user has blocked its caller.
 	isCompleted bool
@@ -33,6 +33,10 @@ type report struct {
 
 // reportMissedCall takes an incoming call that has ended unacknowledged.
 func (g *Gateway) reportMissedCall(call *client.Call, startTime time.Time) {
+	if !call.GetPeer().Hotline.IsZero() { // The hotline has kept that caller for another operator.
+		_ = call.Acknowledge() // It fails only after Close, and the next process then discards the record.
+		return
+	}
 	trySend(g.reports, &report{caller: new(call.GetPeer()), time: startTime, summary: "Missed call", acknowledge: call.Acknowledge})
 }
 

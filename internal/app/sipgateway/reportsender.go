@@ -202,7 +202,7 @@ func (s *reportSender) handleResult(result reportResult) {
 	default:
 		r.isRefused = true
 	}
-	if !r.isCompleted {
+	if !r.isCompleted && r.acknowledge != nil {
 		s.gateway.config.Logger.Warn("a softphone did not accept the MESSAGE about a missed call, which stays in the network")
 	}
 }
@@ -213,6 +213,8 @@ func (s *reportSender) completeReport(r *report) {
 	}
 	r.isCompleted = true
 	s.pending = slices.DeleteFunc(s.pending, func(other *report) bool { return other == r })
-	_ = r.acknowledge() // It fails only after Close, and the next process then gets the report.
-	s.gateway.config.Logger.Info("reported a missed call")
+	if r.acknowledge != nil {
+		_ = r.acknowledge() // It fails only after Close, and the next process then gets the report.
+		s.gateway.config.Logger.Info("reported a missed call")
+	}
 }

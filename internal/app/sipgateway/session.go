@@ -21,6 +21,8 @@ type descriptionPair struct {
 // the exchanges that the gateway starts.
 type session struct {
 	*bridge
+	// callDone is closed when the peer's side has ended, and then set to nil.
+	callDone <-chan struct{}
 	// atSoftphone and atPeer are the descriptions in effect at each side.
 	atSoftphone, atPeer descriptionPair
 	// atPeerBeforeAnswer is in effect again if the latest answer to the peer arrives too late.
@@ -44,8 +46,8 @@ func (s *session) relayCall(ctx context.Context) {
 	s.liveness.recordActivity()
 	_, statusChanged := s.gateway.phone.GetStatus()
 	// A BYE must wait for the ACK (RFC 3261, 15).
-	for callDone := s.call.Done(); s.endCause == nil && ctx.Err() == nil && (callDone != nil || s.accepted != nil); {
-		if callDone != nil {
+	for s.endCause == nil && ctx.Err() == nil && (s.callDone != nil || s.accepted != nil) {
+		if s.callDone != nil {
 			s.startNextExchange(ctx)
 		}
 		s.mediaPort.setDescription(s.atSoftphone.softphone)
@@ -100,8 +102,8 @@ func (s *session) relayCall(ctx context.Context) {
 			s.checkClosure()
 		case <-s.liveness.timeout:
 			s.endCause = errSoftphoneGone
-		case <-callDone:
-			callDone = nil
+		case <-s.callDone:
+			s.callDone = nil
 		case <-ctx.Done():
 		}
 	}

@@ -1,0 +1,129 @@
+package sipgateway_test
+
+import (
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/emiago/sipgo/sip"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/lab/cluster"
+	"github.com/vanterra/mist/internal/lab/localphone"
+	"github.com/vanterra/mist/internal/testutil/clustertest"
+	"github.com/vanterra/mist/internal/testutil/localphonetest"
+)
+
+// startHotline returns the address of a hotline with one operator.
+func startHotline(t *testing.T, network *cluster.Cluster, operator client.Address, ringTimeout string) client.Address {
+	t.Helper()
+	profile, operatorsPath := localphonetest.NewProfile(t, network, "Helpline"), filepath.Join(t.TempDir(), "operators.txt")
+	require.NoError(t, os.WriteFile(operatorsPath, []byte(operator.String()), 0o600))
+	localphonetest.StartProcess(t, clustertest.BuildBinary(t), "hotline", "serve", "--profile", profile.GetDirectory(), "--operators", operatorsPath,
+		"--ring-timeout", ringTimeout, "--metrics", netip.AddrPortFrom(localphone.DrawLoopbackAddress(), 7420).String()).WaitForLine("Hotline ready")
+	return profile.GetAddress()
+}
+
+// runWithPhone calls action with a phone on profile, as a user does in mist phone while the gateway is stopped.
+func runWithPhone(t *testing.T, profile *client.Profile, action func(*client.Phone) error) {
+	t.Helper()
+	phone := localphonetest.StartPhone(t, profile, client.Options{})
+	require.NoError(t, phone.Login(localphonetest.NewContext(t)))
+	require.NoError(t, action(phone))
+	require.NoError(t, phone.Close())
+}
+
+// startOperatorSoftphone returns the softphone of an available operator, for whose hotline a caller waits.
+func startOperatorSoftphone(t *testing.T) *softphone {
+	t.Helper()
+	network := clustertest.Start(t, cluster.Options{})
+	s := startSoftphone(t, network, "udp", localphone.DrawLoopbackAddress(), true)
+	s.register()
+	s.receivesReports = true
+	_ = s.stop()
+	hotline := startHotline(t, network, s.address, "3s")
+	runWithPhone(t, s.profile, func(phone *client.Phone) error {
+		return phone.SetOperatorState(localphonetest.NewContext(t), hotline, client.OperatorAvailable)
+	})
+	s.startGateway(password)
+	// The hotline is closed until the gateway has logged in.
+	caller := localphonetest.LogIn(t, network, "Caller", client.Options{DirectMedia: true})
+	require.Eventually(t, func() bool {
+		call, err := caller.Dial(t.Context(), hotline, []byte("offer"), client.DialOptions{})
+		if err != nil {
+			return false
+		}
+		_, changed := call.GetQueueStatus()
+		select {
+		case <-changed:
+		case <-call.Decided():
+		}
+		return call.GetResult().Outcome == ""
+	}, localphonetest.Timeout, pollInterval)
+	return s
+}
+
+func TestOperatorGetsNoReportOfTheHotlinesCalls(t *testing.T) {
+	t.Parallel()
+	s := startOperatorSoftphone(t)
+	for range 3 {
+		s.respond(s.expectInvite(), 486, "") // It fails at a MESSAGE.
+	}
+}
+
+func TestOperatorIsToldOfAPause(t *testing.T) {
+	t.Parallel()
+	s := startOperatorSoftphone(t)
+	for {
+		switch request := s.receiveNew().(*sip.Request); request.Method {
+		case sip.INVITE:
+			s.respond(request, 180, "")
+		case sip.MESSAGE:
+			require.Contains(t, string(request.Body()), "paused")
+			s.log.waitForText(t, "paused")
+			return
+		default:
+			s.respond(request, 200, "")
+		}
+	}
+}
+
+func TestOperatorWhoseSoftphoneIsDownIsNotPaused(t *testing.T) {
+	t.Parallel()
+	s := startOperatorSoftphone(t)
+	for inviteCount := 0; inviteCount <= 3; {
+		request := s.receiveNew().(*sip.Request)
+		require.NotEqual(t, sip.MESSAGE, request.Method, "%s", request.Body())
+		if request.IsInvite() {
+			inviteCount++
+		}
+	}
+}
+
+func TestCallbackReachesTheOperator(t *testing.T) {
+	t.Parallel()
+	path := localphonetest.RequireProgram(t, "baresip", "baresip-core")
+	network := clustertest.Start(t, cluster.Options{})
+	var secrets localphonetest.Secrets
+	memberGateway, operatorGateway := startGatewayProcess(t, network, &secrets), startGatewayProcess(t, network, &secrets)
+	member, operator := startBaresip(t, path, "udp", memberGateway, 440), startBaresip(t, path, "udp", operatorGateway, 1000)
+	memberGateway.Stop()
+	operatorGateway.Stop()
+	hotline := startHotline(t, network, operatorGateway.profile.GetAddress(), "1m")
+	runWithPhone(t, operatorGateway.profile, func(phone *client.Phone) error {
+		return phone.SetOperatorState(localphonetest.NewContext(t), hotline, client.OperatorAvailable)
+	})
+	runWithPhone(t, memberGateway.profile, func(phone *client.Phone) error { return phone.RequestCallback(localphonetest.NewContext(t), hotline) })
+	memberGateway.startProcess(t)
+	operatorGateway.startProcess(t)
+
+	member.WaitForLine(`Incoming call from: .*` + hotline.String())
+	member.WriteLine("/accept")
+	operator.WaitForLine(`Incoming call from: .*` + memberGateway.profile.GetAddress().String())
+	operator.WriteLine("/accept")
+	requireTones(t, member, operator)
+	member.WriteLine("/hangup")
+	operator.WaitForLine("session closed")
+}
