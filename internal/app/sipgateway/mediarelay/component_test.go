@@ -3,6 +3,7 @@ package mediarelay
 import (
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,7 +29,7 @@ func TestLargeRTPPacketIsForwardedWhole(t *testing.T) {
 	go c.forwardToPeer("name")
 	packet := make([]byte, 2572) // 20 ms of L16 in stereo at 32 kHz.
 	packet[0] = 0x80
-	_, err := softphone.WriteToUDPAddrPort(append(packet, make([]byte, maxPacketSize)...), address) // It is dropped.
+	_, err := softphone.WriteToUDPAddrPort(slices.Concat(packet, make([]byte, maxPacketSize)), address) // It is dropped.
 	require.NoError(t, err)
 	_, err = softphone.WriteToUDPAddrPort(packet, address)
 	require.NoError(t, err)
