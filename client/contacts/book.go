@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
@@ -16,7 +17,7 @@ import (
 
 const (
 	maxEntryCount = 10_000
-	maxNameSize   = 96
+	maxNameLength = 96
 	// minAddressLength separates a mistyped address from the name of an unknown contact.
 	minAddressLength = 40
 )
@@ -49,8 +50,10 @@ func (b *Book) findIndex(name string) int {
 	return slices.IndexFunc(b.Contacts, func(contact Contact) bool { return strings.EqualFold(normalizeName(contact.Name), name) })
 }
 
+// normalizeName removes direction marks, which keyboards and messengers insert invisibly around right-to-left text.
 func normalizeName(name string) string {
-	return norm.NFC.String(strings.Join(strings.Fields(name), " "))
+	parts := strings.FieldsFunc(name, func(character rune) bool { return unicode.Is(unicode.Bidi_Control, character) })
+	return norm.NFC.String(strings.Join(strings.Fields(strings.Join(parts, "")), " "))
 }
 
 // Resolve returns the address that text names: a contact's name in any letter case, or an address.
@@ -82,8 +85,8 @@ func (b *Book) Add(name string, address client.Address) error {
 	name = normalizeName(name)
 	index := b.findIndex(name)
 	switch {
-	case name == "" || len(name) > maxNameSize:
-		return fmt.Errorf("contact name has %d bytes, expected 1 to %d", len(name), maxNameSize)
+	case name == "" || utf8.RuneCountInString(name) > maxNameLength:
+		return fmt.Errorf("contact name has %d characters, expected 1 to %d", utf8.RuneCountInString(name), maxNameLength)
 	case !utf8.ValidString(name) || strings.ContainsFunc(name, safetext.IsUnsafe):
 		return errors.New("contact name has a control character or is not valid UTF-8")
 	case index >= 0 && b.Contacts[index].Address == address:
