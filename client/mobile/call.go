@@ -107,6 +107,9 @@ func (c *Call) Answer(answer string, timeoutMillis int32) error {
 // Reject declines a ringing call. The caller gets OutcomeRejected.
 func (c *Call) Reject() error { return addCode(c.call.Reject()) }
 
+// ReportGone ends a ringing call that nobody has declined, but that this device cannot take. The caller gets ReasonGone.
+func (c *Call) ReportGone() error { return addCode(c.call.ReportGone()) }
+
 // RejectMedia declines a ringing call whose description the application cannot use.
 func (c *Call) RejectMedia() error { return addCode(c.call.RejectMedia()) }
 

@@ -3,13 +3,15 @@ import type { Session } from "./session.ts";
 import { direction, language, translate } from "./strings.ts";
 
 /** A notification replaces the one with the same tag. */
-export type NotificationTag = "call" | "missed" | "idle";
+export type NotificationTag = "call" | "missed" | "idle" | "subscription";
 
 /** What the user chose in the notification of a call. The service worker passes it to the pages. */
 export interface CallChoice {
   action: "answer" | "decline";
   /** Empty for a withheld caller, and null if the notification names nobody. */
   address: string | null;
+  /** When the user chose. A frozen page gets the message much later. */
+  time: number;
 }
 
 /** TypeScript's declarations omit the options that only some browsers have. */
@@ -23,6 +25,8 @@ export const ringVibration = [800, 400, 800];
 
 /** Shows and closes the application's notifications, in a page or in the service worker. */
 export class Notifications {
+  /** The number of notifications that this context has started to show. */
+  shownCount = 0;
   readonly #registration: ServiceWorkerRegistration;
 
   constructor(registration: ServiceWorkerRegistration) {
@@ -48,8 +52,12 @@ export class Notifications {
     return this.#show(translate("appName"), { tag: "idle", body: translate("notificationIdle"), silent: true });
   }
 
-  async isAnyShown(): Promise<boolean> {
-    return (await runExclusively(() => this.#registration.getNotifications())).length > 0;
+  showSubscriptionFailure(): Promise<void> {
+    return this.#show(translate("appName"), { tag: "subscription", body: translate("notificationReopen"), requireInteraction: true });
+  }
+
+  async isAnyShown(ignoredTag?: NotificationTag): Promise<boolean> {
+    return (await runExclusively(() => this.#registration.getNotifications())).some(({ tag }) => tag !== ignoredTag);
   }
 
   /** Without a tag it closes all. */
@@ -67,6 +75,7 @@ export class Notifications {
   /** It has no icon, because the browser would first fetch that from the web host, which may be blocked and would learn of the call. */
   async #show(title: string, options: Options): Promise<void> {
     if (globalThis.Notification?.permission !== "granted") return;
+    this.shownCount++;
     await runExclusively(() => this.#registration.showNotification(title, { lang: language, dir: direction, ...options }));
   }
 }

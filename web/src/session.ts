@@ -181,6 +181,25 @@ export class Session {
     return this.contacts.blocked.some((blocked) => hasSameKey(blocked, address));
   }
 
+  /** It stores the name, which the profile does not have for a person who is no contact. */
+  async setBlocked(profile: Profile, peer: Peer, isBlocked: boolean): Promise<void> {
+    await this.changeContacts(profile.setBlocked(peer.address, isBlocked));
+    await this.changeData({ blockedNames: this.#listBlockedNames(peer) });
+  }
+
+  findBlockedPeer(address: string): Peer {
+    const recordedPeer = this.data.history.find((entry) => entry.peer.address === address)?.peer;
+    return { ...recordedPeer, address, displayName: this.data.blockedNames?.[address] || recordedPeer?.displayName || "", isWithheld: false };
+  }
+
+  clearHistory(): Promise<void> {
+    return this.changeData({ history: [], unseenCount: 0, droppedCount: 0, blockedNames: this.#listBlockedNames() });
+  }
+
+  get ignoresAnyCaller(): boolean {
+    return this.contacts.blocked.length > 0 || this.contacts.ignoresWithheld;
+  }
+
   listContacts(): Contact[] {
     return [...this.contacts.contacts].sort((a, b) => a.name.localeCompare(b.name, language));
   }
@@ -201,6 +220,11 @@ export class Session {
     return { name, note: chosenName ? "" : translate("notAContact") };
   }
 
+  #listBlockedNames(newPeer?: Peer): Record<string, string> {
+    const getName = (address: string) => (address === newPeer?.address ? newPeer : this.findBlockedPeer(address)).displayName;
+    return Object.fromEntries(this.contacts.blocked.map((address) => [address, getName(address)]));
+  }
+
   async #storeReport(phone: Phone, { id, caller, time, state }: CallReport): Promise<void> {
     if (this.data.history.some((entry) => entry.id === id)) {
       await this.changeData({}); // The earlier write may have failed.
@@ -211,11 +235,14 @@ export class Session {
     await phone.acknowledgeCallReport(id).catch(() => {}); // After the phone has closed, the next one gets the report again.
   }
 
-  async #storeDroppedCount(phone: Phone, count: number): Promise<void> {
+  async #storeDroppedCount(phone: Phone, initialCount: number): Promise<void> {
     this.#isStoringDroppedCount = true;
     try {
-      await this.changeData({ droppedCount: this.data.droppedCount + count, unseenCount: this.data.unseenCount + count });
-      await phone.acknowledgeDroppedCalls(count);
+      for (let count = initialCount; count > 0; count = await phone.acknowledgeDroppedCalls(count)) {
+        // A lighthouse cannot tell who has called, so the count includes ignored callers, who must not cause a badge.
+        const unseenCount = this.data.unseenCount + (this.ignoresAnyCaller ? 0 : count);
+        await this.changeData({ droppedCount: this.data.droppedCount + count, unseenCount });
+      }
     } finally {
       this.#isStoringDroppedCount = false;
     }

@@ -7,7 +7,7 @@ export interface HistoryEntry {
   id: string;
   peer: Peer;
   time: number;
-  kind: "missed" | "unconfirmed" | "answered" | "declined" | "outgoing" | "unanswered";
+  kind: "missed" | "unconfirmed" | "answered" | "unconnected" | "declined" | "outgoing" | "unanswered";
   /** Set for an outgoing call that hid the caller ID. */
   isWithheld?: boolean;
 }
@@ -18,7 +18,7 @@ export interface UserData {
   history: HistoryEntry[];
   /** The missed calls since the user last opened the history. */
   unseenCount: number;
-  /** The missed calls that have no entry. */
+  /** The calls that have no entry. They may include those of ignored callers. */
   droppedCount: number;
   /** The region of the last connection, or empty. */
   region: string;
@@ -32,6 +32,10 @@ export interface UserData {
   savedBootstrap?: string;
   /** Set from an import until its login has displaced the other device. */
   needsLogin: boolean;
+  /** The user has saved a backup, or restored one. */
+  hasBackup?: boolean;
+  /** By address, the name that each blocked person had at the time of the block. */
+  blockedNames?: Record<string, string>;
   subscription?: PushSubscriptionJSON;
 }
 

@@ -8,7 +8,8 @@ import type { DialOptions, Peer, Reason } from "./types.ts";
 /** While a call is `queued` at a hotline, `call.queue` has its position. */
 export type AudioCallState = "calling" | "ringback" | "queued" | "incoming" | "connecting" | "connected" | "reconnecting" | "ended";
 
-export type AudioCallEndReason = Reason | ErrorCode | "cut_off" | "microphone_denied" | "microphone_unavailable" | "media_failed";
+export type AudioCallEndReason =
+  Reason | ErrorCode | "cut_off" | "no_network" | "peer_silent" | "microphone_denied" | "microphone_unavailable" | "media_failed";
 
 /** The time that a new or interrupted media path gets before the next ICE restart. */
 const restartDelayMillis = { connecting: 10_000, disconnected: 2000, restarted: 5000 };
@@ -29,6 +30,8 @@ export class AudioCall extends Emitter<{ change: [] }> {
   state: AudioCallState;
   endReason: AudioCallEndReason | undefined;
   isMuted = false;
+  /** The peer's phone has not responded to a request for 20 s. */
+  isPeerSilent = false;
   /** When the audio first flowed. */
   connectTime: number | undefined;
   /** Undefined until an outgoing call has its offer. */
@@ -41,6 +44,10 @@ export class AudioCall extends Emitter<{ change: [] }> {
   /** This side has made the first offer. */
   readonly #isCaller: boolean;
   #microphone: MediaStreamTrack | undefined;
+  #sender: RTCRtpSender | undefined;
+  #isReopeningMicrophone = false;
+  #hasSentAnswer = false;
+  readonly #ended = new AbortController();
   /** Orders the exchanges of descriptions, and the candidates that a peer trickles after one. */
   #lastNegotiation: Promise<unknown> = Promise.resolve();
   #isRestarting = false;
@@ -61,6 +68,16 @@ export class AudioCall extends Emitter<{ change: [] }> {
       if (track.kind === "audio") this.remoteStream.addTrack(track);
     };
     this.#connection.onconnectionstatechange = () => this.#handleConnectionState();
+  }
+
+  /** The browser has ended or paused the microphone's track, so the peer hears silence. */
+  get isMicrophoneLost(): boolean {
+    return this.state !== "ended" && this.#microphone !== undefined && (this.#microphone.readyState === "ended" || this.#microphone.muted);
+  }
+
+  /** This device has lost its network, or its phone has. */
+  get isOffline(): boolean {
+    return !navigator.onLine || this.#phone.status.errorCode === "unreachable";
   }
 
   /** Asks for the microphone, and calls `address`. A failure ends the call. */
@@ -90,20 +107,38 @@ export class AudioCall extends Emitter<{ change: [] }> {
     this.#setState("connecting");
     this.#negotiateOrEnd(async () => {
       await this.#openMicrophone();
-      if (this.isCallback) await this.#acceptCallback(this.call as Call);
-      else await this.call?.answer(await createRelayedAnswer(this.#phone, this.#connection), mediaTimeoutMillis);
+      if (this.isCallback) return this.#acceptCallback(this.call as Call);
+      const answer = await createRelayedAnswer(this.#phone, this.#connection);
+      if (this.endReason) return;
+      this.#hasSentAnswer = true;
+      await this.call?.answer(answer, mediaTimeoutMillis);
     });
   }
 
   /** Declines, cancels or hangs up. */
   hangUp(): void {
-    if (this.state === "incoming") this.#end("declined", () => this.call?.reject());
+    // Until the answer has left, the caller can only be told that the user has declined.
+    if (this.isIncoming && !this.#hasSentAnswer) this.#end("declined", () => this.call?.reject());
     else this.#end("hangup");
   }
 
   setMuted(isMuted: boolean): void {
     this.isMuted = isMuted;
     if (this.#microphone) this.#microphone.enabled = !isMuted;
+    if (!isMuted) void this.reopenMicrophone();
+    this.emit("change");
+  }
+
+  /** Replaces a lost microphone. The call tries that itself when the track ends, and when a device is attached. */
+  async reopenMicrophone(): Promise<void> {
+    if (!this.isMicrophoneLost || this.#isReopeningMicrophone) return;
+    this.#isReopeningMicrophone = true;
+    try {
+      await this.#sender?.replaceTrack(await this.#captureMicrophone());
+    } catch {
+      // `isMicrophoneLost` stays set.
+    }
+    this.#isReopeningMicrophone = false;
     this.emit("change");
   }
 
@@ -117,16 +152,30 @@ export class AudioCall extends Emitter<{ change: [] }> {
 
   async #openMicrophone(): Promise<void> {
     try {
-      [this.#microphone] = (await navigator.mediaDevices.getUserMedia({ audio: true })).getAudioTracks();
+      this.#sender = this.#connection.addTrack(await this.#captureMicrophone());
     } catch (error) {
-      this.#end((error as DOMException).name === "NotAllowedError" ? "microphone_denied" : "microphone_unavailable");
-    }
-    if (!this.#microphone || this.state === "ended") {
-      this.#microphone?.stop();
+      this.#endAfterFailure((error as DOMException).name === "NotAllowedError" ? "microphone_denied" : "microphone_unavailable");
       throw new MistError("call_ended", "the call has ended");
     }
-    this.#microphone.enabled = !this.isMuted;
-    this.#connection.addTrack(this.#microphone);
+    navigator.mediaDevices.addEventListener("devicechange", () => this.reopenMicrophone(), { signal: this.#ended.signal });
+  }
+
+  /** Replaces `#microphone`. It fails if the call has ended meanwhile. */
+  async #captureMicrophone(): Promise<MediaStreamTrack> {
+    const [track] = (await navigator.mediaDevices.getUserMedia({ audio: true })).getAudioTracks();
+    if (!track || this.state === "ended") {
+      track?.stop();
+      throw new Error("the call has ended, or the stream has no audio");
+    }
+    this.#microphone?.stop();
+    this.#microphone = track;
+    track.enabled = !this.isMuted;
+    track.onmute = track.onunmute = () => this.emit("change");
+    track.onended = () => {
+      this.emit("change");
+      void this.reopenMicrophone();
+    };
+    return track;
   }
 
   async #sendOffer(options: DialOptions): Promise<void> {
@@ -149,6 +198,7 @@ export class AudioCall extends Emitter<{ change: [] }> {
   async #acceptCallback(callback: Call): Promise<void> {
     const offer = await createRelayedOffer(this.#phone, this.#connection);
     if (this.endReason) return;
+    this.#hasSentAnswer = true;
     this.call = undefined; // Its end is expected.
     try {
       this.#attachCall(await callback.acceptCallback(offer));
@@ -170,11 +220,24 @@ export class AudioCall extends Emitter<{ change: [] }> {
     call.on("queue", () => call.queue.state && this.#setState("queued"));
     call.on("connected", () => call.isCallback || this.#handleConnected(call));
     call.on("offer", (offer) => this.#handleOffer(call, offer));
-    call.on("ended", () => this.call === call && this.#end(call.isCutOff ? "cut_off" : call.endReason || "other", () => {}));
+    call.on("peer_silent", () => this.#setPeerSilent(true));
+    call.on("peer_responsive", () => this.#setPeerSilent(false));
+    call.on("ended", () => this.call === call && this.#end(this.#getEndReason(call), () => {}));
     call.on("message", (message) => {
       // Other applications trickle their candidates. Any other message is ignored.
       this.#negotiate(() => this.#connection.addIceCandidate(JSON.parse(new TextDecoder().decode(message)))).catch(() => {});
     });
+  }
+
+  #getEndReason({ isCutOff, endReason }: Call): AudioCallEndReason {
+    if (isCutOff) return "cut_off";
+    const mayBeLocal = endReason === "unavailable" || (endReason === "timeout" && this.state === "calling");
+    return mayBeLocal && this.isOffline ? "no_network" : endReason || "other";
+  }
+
+  #setPeerSilent(isPeerSilent: boolean): void {
+    this.isPeerSilent = isPeerSilent;
+    this.emit("change");
   }
 
   #handleConnected(call: Call): void {
@@ -201,8 +264,13 @@ export class AudioCall extends Emitter<{ change: [] }> {
 
   #awaitMedia(delayMillis: number): void {
     if (this.state === "ended") return;
-    this.#mediaTimer ??= setTimeout(() => this.#end("media_failed"), mediaTimeoutMillis);
+    this.#mediaTimer ??= setTimeout(() => this.#end(this.#explainMediaTimeout()), mediaTimeoutMillis);
     this.#scheduleRestart(delayMillis);
+  }
+
+  #explainMediaTimeout(): AudioCallEndReason {
+    if (this.isOffline) return "no_network";
+    return this.isPeerSilent ? "peer_silent" : "media_failed";
   }
 
   #scheduleRestart(delayMillis: number): void {
@@ -265,9 +333,18 @@ export class AudioCall extends Emitter<{ change: [] }> {
 
   #negotiateOrEnd(exchange: () => Promise<void>): void {
     this.#negotiate(exchange).catch((error) => {
-      if (!(error instanceof MistError)) this.#end("media_failed");
-      else if (error.code !== "call_ended") this.#end(error.code); // Otherwise the event `ended` has the reason.
+      if (!(error instanceof MistError)) this.#endAfterFailure("media_failed");
+      else if (this.isOffline && hasErrorCode(error, "no_turn_server", "not_online", "unreachable", "timeout")) this.#endAfterFailure("no_network");
+      else if (error.code === "timeout")
+        this.#endAfterFailure("unreachable"); // The reason `timeout` would mean that nobody has answered.
+      else if (error.code !== "call_ended") this.#endAfterFailure(error.code); // Otherwise the event `ended` has the reason.
     });
+  }
+
+  /** A hang-up of a call that still rings would tell the caller that the user has declined. */
+  #endAfterFailure(reason: AudioCallEndReason): void {
+    const { call } = this;
+    this.#end(reason, () => call?.reportGone().catch(() => call.hangUp()));
   }
 
   #clearTimers(): void {
@@ -287,6 +364,7 @@ export class AudioCall extends Emitter<{ change: [] }> {
     endSignaling()?.catch(() => {}); // The signaling has ended too.
     this.endReason = reason;
     this.#clearTimers();
+    this.#ended.abort();
     this.#microphone?.stop();
     this.#connection.close();
     this.#setState("ended");

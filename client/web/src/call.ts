@@ -97,6 +97,11 @@ export class Call extends Emitter<CallEvents> {
     return this.#request("rejectMedia");
   }
 
+  /** Ends a ringing call that nobody has declined, but that this device cannot take. It gives the caller the reason `gone`. */
+  reportGone(): Promise<void> {
+    return this.#request("reportGone");
+  }
+
   /** Ends a ringing call without telling the caller. */
   ignore(): Promise<void> {
     return this.#request("ignore");

@@ -130,8 +130,8 @@ export class Phone extends Emitter<PhoneEvents> {
     return this.#channel.request("acknowledgeCallReport", { text: id });
   }
 
-  /** Subtracts `count`, which the application has stored, from `Status.droppedCallCount`. */
-  acknowledgeDroppedCalls(count: number): Promise<void> {
+  /** Subtracts `count`, which the application has stored, from `Status.droppedCallCount`, and returns the remainder. */
+  acknowledgeDroppedCalls(count: number): Promise<number> {
     return this.#channel.request("acknowledgeDroppedCalls", { count });
   }
 

@@ -1,3 +1,4 @@
+import { Emitter } from "./emitter.ts";
 import { MistError } from "./errors.ts";
 import type { Ownership } from "./ownership.ts";
 
@@ -28,22 +29,28 @@ type Header = { check: Ciphertext } & ({ key: CryptoKey } | { derivation: Deriva
 
 /**
  * Named records in IndexedDB, each encrypted with AES-GCM. The key is either stored beside them, where scripts can use
- * but not read it, or derived from a passphrase.
+ * but not read it, or derived from a passphrase. The event `loss` means that the browser has closed the database, as it does to delete it.
  */
-export class EncryptedStorage {
-  readonly #database: IDBDatabase;
+export class EncryptedStorage extends Emitter<{ loss: [] }> {
+  #database: IDBDatabase;
   readonly #token: string;
   readonly #records: Map<string, Bytes>;
   #key: CryptoKey;
-  #hasPassphrase: boolean;
+  #header: Header;
+  #isLost = false;
   #lastWrite: Promise<unknown> = Promise.resolve();
 
-  private constructor(database: IDBDatabase, token: string, records: Map<string, Bytes>, key: CryptoKey, hasPassphrase: boolean) {
+  private constructor(database: IDBDatabase, token: string, records: Map<string, Bytes>, key: CryptoKey, header: Header) {
+    super();
     this.#database = database;
     this.#token = token;
     this.#records = records;
     this.#key = key;
-    this.#hasPassphrase = hasPassphrase;
+    this.#header = header;
+    database.onclose = () => {
+      this.#isLost = true;
+      this.emit("loss");
+    };
   }
 
   /**
@@ -61,8 +68,8 @@ export class EncryptedStorage {
         .filter(([entryKey]) => entryKey.startsWith(recordPrefix))
         .map(async ([entryKey, value]) => [entryKey.slice(recordPrefix.length), await decryptEntry(key, entryKey, value as Ciphertext)] as const);
       const records = new Map(await Promise.all(decryptions));
-      const storage = new EncryptedStorage(database, token, records, key, header !== undefined && "derivation" in header);
-      if (!header) await storage.setPassphrase(undefined);
+      const storage = new EncryptedStorage(database, token, records, key, header ?? (await createHeader(key)));
+      if (!header) await storage.#commitAllRecords(key, storage.#header);
       return storage;
     } catch (error) {
       database.close();
@@ -81,7 +88,12 @@ export class EncryptedStorage {
   }
 
   get hasPassphrase(): boolean {
-    return this.#hasPassphrase;
+    return "derivation" in this.#header;
+  }
+
+  /** From the event `loss` until `restore`, every write fails, and `records` may be the only copy. */
+  get isLost(): boolean {
+    return this.#isLost;
   }
 
   /** Opens the storage again without the passphrase. */
@@ -103,13 +115,23 @@ export class EncryptedStorage {
   async setPassphrase(passphrase: string | undefined): Promise<void> {
     const derivation = { salt: crypto.getRandomValues(new Uint8Array(16)), iterations: iterationCount };
     const key = passphrase ? await deriveKey(passphrase, derivation) : await generateKey();
-    const header: Header = { check: await encryptEntry(key, headerKey, new Uint8Array()), ...(passphrase ? { derivation } : { key }) };
-    await this.#enqueueWrite(async () => {
-      const entries: [string, unknown][] = [[headerKey, header]];
-      for (const [name, contents] of this.#records) entries.push([recordPrefix + name, await encryptEntry(key, recordPrefix + name, contents)]);
-      await this.#commitEntries(entries);
-      this.#key = key;
-      this.#hasPassphrase = Boolean(passphrase);
+    const header = await createHeader(key, passphrase ? derivation : undefined);
+    await this.#enqueueWrite(() => this.#commitAllRecords(key, header));
+  }
+
+  /** Writes all records again after a loss, under the same key. Ask the user first, who may have deleted them on purpose. */
+  restore(): Promise<void> {
+    return this.#enqueueWrite(async () => {
+      const { name, onclose } = this.#database;
+      this.#database = await openDatabase(name);
+      this.#database.onclose = onclose;
+      try {
+        await this.#commitAllRecords(this.#key, this.#header, true);
+      } catch (error) {
+        this.#database.close();
+        throw error;
+      }
+      this.#isLost = false;
     });
   }
 
@@ -125,10 +147,22 @@ export class EncryptedStorage {
     return result;
   }
 
+  async #commitAllRecords(key: CryptoKey, header: Header, acceptsNoOwner = false): Promise<void> {
+    const entries: [string, unknown][] = [
+      [ownerKey, this.#token],
+      [headerKey, header],
+    ];
+    for (const [name, contents] of this.#records) entries.push([recordPrefix + name, await encryptEntry(key, recordPrefix + name, contents)]);
+    await this.#commitEntries(entries, acceptsNoOwner);
+    this.#key = key;
+    this.#header = header;
+  }
+
   /** The token is checked in the same transaction, so an owner that was frozen cannot overwrite its successor's records. */
-  async #commitEntries(entries: [string, unknown][]): Promise<void> {
+  async #commitEntries(entries: [string, unknown][], acceptsNoOwner = false): Promise<void> {
     const store = this.#database.transaction(storeName, "readwrite", { durability: "strict" }).objectStore(storeName);
-    if ((await waitForRequest(store.get(ownerKey))) !== this.#token) throw new MistError("not_owner", "another context owns the storage");
+    const owner = await waitForRequest(store.get(ownerKey));
+    if (owner === undefined ? !acceptsNoOwner : owner !== this.#token) throw new MistError("not_owner", "another context owns the storage");
     for (const [key, value] of entries) {
       if (value === undefined) store.delete(key);
       else store.put(value, key);
@@ -178,6 +212,11 @@ async function claimEntries(database: IDBDatabase, token: string): Promise<Map<s
   const [keys, values] = [store.getAllKeys(), store.getAll()];
   await waitForCommit(store.transaction);
   return new Map(keys.result.map((key, index) => [String(key), values.result[index]]));
+}
+
+/** Without `derivation`, the header stores `key`. */
+async function createHeader(key: CryptoKey, derivation?: Derivation): Promise<Header> {
+  return { check: await encryptEntry(key, headerKey, new Uint8Array()), ...(derivation ? { derivation } : { key }) };
 }
 
 function generateKey(): Promise<CryptoKey> {

@@ -3,9 +3,9 @@ import { eraseDevice, waitForErasure, watchErasures } from "../erasure.ts";
 import { parseLink } from "../links.ts";
 import { Notifications } from "../notifications.ts";
 import { type Member, Session, storageName } from "../session.ts";
-import { updateSubscription } from "../subscription.ts";
+import { hasSubscriptionChanged, updateSubscription } from "../subscription.ts";
 import { sleep } from "../timers.ts";
-import { installBootstrapOnceUnreachable, openOrCreateProfile } from "./bootstrap.ts";
+import { fetchSiteBootstrap, installBootstrapOnceUnreachable, openOrCreateProfile } from "./bootstrap.ts";
 import { Line } from "./line.ts";
 import { RetainedKey } from "./retained-key.ts";
 import { registerServiceWorker, startRuntime } from "./scripts.ts";
@@ -30,6 +30,8 @@ export class App {
   pushState: PushState = "unknown";
   /** The storage was empty, so the page can offer to join while the module still loads. */
   isNewDevice = false;
+  /** The browser has not promised to keep the storage. Safari then deletes it after 7 days without use, and others on a full disk. */
+  isEvictable = false;
   notifications: Notifications | undefined;
   readonly line = new Line(this);
   readonly handleChange: () => void;
@@ -39,6 +41,8 @@ export class App {
   /** Hides the session at once, while its closing waits for other transitions. */
   #forcedPhase: "locked" | "erasing" | "erased" | undefined;
   readonly #key = new RetainedKey(() => void this.#lockPage());
+  /** Ends the pin of a session whose storage is lost. */
+  #releasePin: (() => void) | undefined;
   #isEnrolling = false;
   #isSubscribing = false;
   #isAwaitingRelease = false;
@@ -56,6 +60,11 @@ export class App {
 
   get isErasing(): boolean {
     return this.phase === "erasing" || this.phase === "erased";
+  }
+
+  /** The session has the only copy of the identity, so only the user may close it. */
+  get isStorageLost(): boolean {
+    return !this.#forcedPhase && this.session?.member !== undefined && this.session.storage.isLost;
   }
 
   /** Opens or closes the session, as the page's visibility requires. A visible page asks another owner to yield. */
@@ -116,13 +125,36 @@ export class App {
     return this.#changeProfile(async (session) => session.addPortals(await openOrCreateProfile(session), text));
   }
 
-  importBackup(backup: string, password: string): Promise<void> {
+  /** Unless `acceptsOtherNetwork` is set, it imports nothing and returns false if the backup does not trust the signer of the site's bootstrap file. */
+  importBackup(backup: string, password: string, acceptsOtherNetwork: boolean): Promise<boolean> {
     return this.#changeProfile(async (session) => {
+      const siteBootstrap = await fetchSiteBootstrap();
       await session.savePortals();
       await session.client.wipeProfile(); // It has no membership, so it is at most the remainder of a failed join.
       const profile = await session.client.importProfile(backup, password);
-      await session.changeData({ needsLogin: true });
+      try {
+        if (!acceptsOtherNetwork) await profile.verifyBootstrap(siteBootstrap);
+      } catch (error) {
+        await session.client.wipeProfile();
+        if (hasErrorCode(error, "wrong_file")) return false;
+        throw error;
+      }
+      await session.changeData({ needsLogin: true, hasBackup: true });
       await session.restorePortals(profile);
+      return true;
+    });
+  }
+
+  /** Stores the session again, and replaces the service worker and the push subscription if the browser has deleted those too. */
+  restoreStorage(): Promise<void> {
+    return this.#enqueue(async () => {
+      await this.session?.storage.restore();
+      this.#releasePin?.();
+      await this.session?.changeData({}); // Its writes have failed since the loss.
+      this.pushState = "unavailable";
+      this.#registration = this.#registerServiceWorker();
+      void this.#requestPersistence();
+      void this.#connect();
     });
   }
 
@@ -143,6 +175,7 @@ export class App {
 
   async askForNotifications(): Promise<void> {
     await Notification.requestPermission();
+    void this.#requestPersistence(); // Chromium grants it to a site that may show notifications.
     this.handleChange();
     await this.#updatePush();
   }
@@ -199,7 +232,43 @@ export class App {
   }
 
   #shouldSleep(): boolean {
-    return isHandset && document.hidden && this.pushState === "enabled" && !this.line.isBusy;
+    return isHandset && document.hidden && this.pushState === "enabled" && !this.line.isBusy && !this.isStorageLost;
+  }
+
+  async #requestPersistence(): Promise<void> {
+    for (const method of ["persisted", "persist"] as const) {
+      // Firefox asks the user, who may never reply to `persist`.
+      this.isEvictable = !(await navigator.storage?.[method]?.().catch(() => false));
+      this.handleChange();
+      if (!this.isEvictable) return;
+    }
+  }
+
+  #registerServiceWorker(): Promise<ServiceWorkerRegistration | undefined> {
+    return registerServiceWorker().then(
+      (registration) => {
+        this.notifications = new Notifications(registration);
+        return registration;
+      },
+      () => undefined, // The browser has no service workers, as in some private windows.
+    );
+  }
+
+  /** The pin keeps the session even while the page is frozen. A device that has not joined has nothing to keep, and needs a new database. */
+  #handleStorageLoss(storage: EncryptedStorage): void {
+    this.#releasePin?.();
+    void this.#ownership?.pin(
+      new Promise<void>((resolve) => {
+        this.#releasePin = resolve;
+      }),
+    );
+    void this.#enqueue(async () => {
+      if (this.session?.storage !== storage || this.session.member) return;
+      await this.#closeSession("loading");
+      this.#registration = undefined;
+      await this.#openSession();
+    });
+    this.handleChange();
   }
 
   #enqueue<Result>(transition: () => Promise<Result>): Promise<Result> {
@@ -222,6 +291,7 @@ export class App {
     if (!this.#ownership) return this.#closeSession("elsewhere");
     try {
       const storage = await EncryptedStorage.open(this.#ownership, password ?? (await this.#key.get()));
+      storage.on("loss", () => this.#handleStorageLoss(storage));
       await this.#retainKey(storage);
       this.isUnlockedElsewhere = false;
       this.#phase = "loading";
@@ -232,13 +302,7 @@ export class App {
       session.client.on("close", (cause) => this.#handleRuntimeEnd(session, cause));
       this.session = session;
       if (isLost || this.#forcedPhase) return this.#closeSession("elsewhere");
-      this.#registration ??= registerServiceWorker().then(
-        (registration) => {
-          this.notifications = new Notifications(registration);
-          return registration;
-        },
-        () => undefined, // The browser has no service workers, as in some private windows.
-      );
+      this.#registration ??= this.#registerServiceWorker();
       await this.#startPhone(session);
       this.#phase = "open";
     } catch (error) {
@@ -257,6 +321,7 @@ export class App {
     member.phone.on("incoming", (call) => !this.isErasing && this.line.receive(session, member.phone, call));
     member.phone.on("status", (status) => status.isSubscriptionGone && this.#updatePush());
     installBootstrapOnceUnreachable(session, member);
+    void this.#requestPersistence();
     void this.#connect();
   }
 
@@ -270,8 +335,10 @@ export class App {
     const session = this.session;
     this.session = undefined;
     this.#phase = phase;
+    this.isNewDevice = false;
     this.line.dismiss();
     await session?.close();
+    this.#releasePin?.();
     this.#ownership?.release();
     this.#ownership = undefined;
     if (phase === "locked") this.isUnlockedElsewhere = await RetainedKey.isAnyRetained();
@@ -290,10 +357,18 @@ export class App {
   }
 
   #handleRequest(reason: string): boolean {
-    if (reason === "push") void this.session?.connect();
-    if (reason === "push" || this.line.isBusy || this.#isEnrolling) return false;
+    if (reason === "push") this.#handlePush().catch(console.warn);
+    if (reason === "push" || this.line.isBusy || this.#isEnrolling || this.isStorageLost) return false;
     void this.#enqueue(() => this.#closeSession("elsewhere"));
     return true;
+  }
+
+  /** The service worker has got a push message, or a new subscription. */
+  async #handlePush(): Promise<void> {
+    const { session } = this;
+    await session?.connect();
+    const manager = (await this.#registration)?.pushManager;
+    if (session && manager && (await hasSubscriptionChanged(session, manager))) await this.#updatePush();
   }
 
   /** The runtime has crashed, or another context has taken the storage. */
@@ -311,9 +386,7 @@ export class App {
       this.#isEnrolling = true;
       try {
         await session.closePhone();
-        const result = await change(session);
-        void navigator.storage?.persist?.(); // Otherwise the browser may evict the identity.
-        return result;
+        return await change(session);
       } finally {
         this.#isEnrolling = false;
         await this.#startPhone(session);

@@ -1,11 +1,16 @@
 import { hasErrorCode, type Profile, type Status } from "@vanterra/mist";
 import type { Member, Session } from "../session.ts";
 
+export async function fetchSiteBootstrap(): Promise<string> {
+  const response = await fetch(BOOTSTRAP_PATH);
+  if (!response.ok) throw new Error(`${BOOTSTRAP_PATH} has the HTTP status ${response.status}`);
+  return response.text();
+}
+
 /** The site's file decides whom the phone trusts, as its scripts do. Each is installed once, so that it never replaces a later one from the user. */
 async function installSiteBootstrap(session: Session, profile: Profile): Promise<void> {
   if (session.data.siteBootstrapPath === BOOTSTRAP_PATH) return;
-  const response = await fetch(BOOTSTRAP_PATH);
-  await profile.installBootstrap(await response.text());
+  await profile.installBootstrap(await fetchSiteBootstrap());
   await session.changeData({ siteBootstrapPath: BOOTSTRAP_PATH });
 }
 

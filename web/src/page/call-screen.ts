@@ -19,15 +19,23 @@ export function buildCallScreen(context: Context, call: AudioCall): Screen {
       ...createQueueTexts(context, call),
       !isEnded && call.connectTime !== undefined && createElement("p", { role: "timer" }, formatDuration(Date.now() - call.connectTime)),
       !isEnded && call.isMuted && createText("muted"),
+      call.isMicrophoneLost &&
+        createElement(
+          "aside",
+          { class: "announced" },
+          createText("microphoneLost"),
+          createButton("retry", () => call.reopenMicrophone()),
+        ),
       createElement("footer", {}, ...createButtons(context, call)),
     ],
   };
 }
 
-function describeState({ state, endReason, isCallback, call }: AudioCall, hasRequestedCallback: boolean): string {
+function describeState({ state, endReason, isCallback, isOffline, isPeerSilent, call }: AudioCall, hasRequestedCallback: boolean): string {
   if (hasRequestedCallback) return translate("end_callback_requested");
   if (state === "incoming" && isCallback) return translate("call_callback");
   if (state === "queued") return describeQueue(call?.queue);
+  if (state === "reconnecting" && (isOffline || isPeerSilent)) return translate(isOffline ? "callNoNetwork" : "callPeerSilent");
   return translate([`end_${endReason}`, `error_${endReason}`].find(isStringKey) ?? `call_${state}`);
 }
 

@@ -6,7 +6,7 @@ import type { Confirmation, Screen } from "./view.ts";
 function runConfirmedAction({ view, session, member }: Context, confirmation: Confirmation): Promise<void> {
   switch (confirmation.action) {
     case "historyClear":
-      return session.changeData({ history: [], unseenCount: 0, droppedCount: 0 });
+      return session.clearHistory();
     case "removeContact":
       return session.changeContacts(member.profile.removeContact(confirmation.contactName));
     case "lockRemove":

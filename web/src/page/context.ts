@@ -1,4 +1,4 @@
-import type { Peer } from "@vanterra/mist";
+import { hasSameKey, type Peer } from "@vanterra/mist";
 import type { Member, Session } from "../session.ts";
 import type { View } from "./view.ts";
 
@@ -10,5 +10,6 @@ export interface Context {
 }
 
 export function dial({ view, session, member }: Context, peer: Peer, isWithheld = false): void {
-  view.app.line.dial(session, member.phone, peer, isWithheld);
+  if (hasSameKey(peer.address, member.profile.address)) view.showNotice("error_invalid_callee");
+  else view.app.line.dial(session, member.phone, peer, isWithheld);
 }

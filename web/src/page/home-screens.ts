@@ -36,7 +36,7 @@ function getStatusKey({ state, errorCode, cut, isLinkTooSlow }: Status): StringK
 }
 
 function createWarnings(context: Context): Child[] {
-  const { view, member } = context;
+  const { view, session, member } = context;
   const { app } = view;
   const { errorCode, home, cut, membershipExpiry, isTraceable } = member.phone.status;
   const createWarning = (...children: Child[]) => createElement("aside", {}, ...children);
@@ -59,11 +59,15 @@ function createWarnings(context: Context): Child[] {
   if (view.tab !== "contacts") return [silenceWarning];
   if (cut === "own_home") return [createWarning(createText("cutOffText"))];
   if (errorCode === "unreachable") return [createWarning(...createUnreachableWarning(context))];
+  const dismissInvitation = () => {
+    view.invitation = undefined;
+    view.render();
+  };
   const formatExpiry = () => new Date(membershipExpiry).toLocaleDateString(language, { dateStyle: "long" });
   return [
     silenceWarning,
     cut === "other_homes" && createWarning(createText("homeOnlyText", { region: home })),
-    view.invitation && createWarning(createText("alreadyJoined")),
+    view.invitation && createWarning(createText("alreadyJoined"), createButton("close", dismissInvitation)),
     membershipExpiry > 0 && createWarning(createText("expiryText", { date: formatExpiry() })),
     app.pushState === "askable" &&
       createWarning(
@@ -76,6 +80,7 @@ function createWarnings(context: Context): Child[] {
         createText("notificationsUnavailable"),
         canNotify && Notification.permission === "default" && createButton("notificationsShow", () => app.askForNotifications()),
       ),
+    app.isEvictable && !session.data.hasBackup && createButton("evictableShort", () => view.openDialog({ name: "export" }), "plain"),
     isTraceable && createButton("traceableShort", () => view.openDialog({ name: "traceable" }), "plain"),
   ];
 }
@@ -104,12 +109,13 @@ export function createPersonRow(context: Context, peer: Peer, detail = "", isHig
   const details = [detail, wasWithheld ? translate("historyWithheld") : "", isBlocked ? translate("blocked") : note]
     .filter(Boolean)
     .map((text) => createElement("small", {}, text));
-  const openPerson = () => context.view.openDialog({ name: "person", peer, wasWithheld });
+  const openPerson = () => context.view.openDialog(peer.isWithheld ? { name: "withheld" } : { name: "person", peer, wasWithheld });
   const dialLabel = translate(wasWithheld ? "callNameWithheld" : "callName", { name });
   return createElement(
     "li",
     { class: isHighlighted && "missed", "data-address": peer.address },
-    createControl({ class: "person", disabled: peer.isWithheld }, openPerson, createName(name), ...details),
+    // No setting blocks a hotline's withheld callers.
+    createControl({ class: "person", disabled: peer.isWithheld && Boolean(peer.hotline) }, openPerson, createName(name), ...details),
     // A tap must not show an operator's own name to a hotline's caller.
     !peer.isWithheld &&
       !peer.hotline &&
@@ -142,7 +148,8 @@ function createHistory(context: Context): Child[] {
   );
   const clearHistory = () => view.askForConfirmation({ action: "historyClear" });
   return [
-    droppedCount > 0 && createElement("aside", {}, createText("historyDropped", { count: droppedCount })),
+    droppedCount > 0 &&
+      createElement("aside", {}, createText(session.ignoresAnyCaller ? "historyDroppedOrIgnored" : "historyDropped", { count: droppedCount })),
     rows.length > 0 ? createElement("ul", {}, ...rows) : createText("historyEmpty"),
     rows.length + droppedCount > 0 && createButton("historyClear", clearHistory, "plain"),
   ];

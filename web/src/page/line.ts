@@ -5,7 +5,7 @@ import type { HistoryEntry } from "../user-data.ts";
 import { createElement } from "./dom.ts";
 import { Ringer } from "./ringer.ts";
 
-/** A choice in a notification applies to the call that rings within this time, which covers a slow start of the page. */
+/** An answer in a notification applies to the call that rings within this time, which covers a slow start of the page. */
 const choiceLifetimeMillis = 20_000;
 const callbackTimeoutMillis = 30_000;
 /** After these the call's screen closes by itself. Any other reason is explained. */
@@ -32,7 +32,7 @@ export class Line {
   /** It is created at the first call, because Chromium then builds its media controls, which would delay the start. */
   #speaker: HTMLAudioElement | undefined;
   #hasHandledInput = false;
-  #choice: (CallChoice & { expiry: number }) | undefined;
+  #choice: CallChoice | undefined;
 
   constructor(host: LineHost) {
     this.#host = host;
@@ -82,9 +82,10 @@ export class Line {
   }
 
   setChoice(choice: CallChoice): void {
-    this.#choice = { ...choice, expiry: Date.now() + choiceLifetimeMillis };
+    this.#choice = choice;
     this.#applyChoice();
-    if (choice.address === null) this.#choice = undefined; // It must not apply to another caller.
+    // Neither may apply to a later call. The service worker declines a call that does not ring in this page.
+    if (choice.address === null || choice.action === "decline") this.#choice = undefined;
   }
 
   dismiss(): void {
@@ -94,8 +95,9 @@ export class Line {
 
   #applyChoice(): void {
     const [call, choice] = [this.call, this.#choice];
-    if (call?.state !== "incoming" || !choice || call.peer.address !== (choice.address ?? call.peer.address) || Date.now() > choice.expiry) return;
+    if (call?.state !== "incoming" || !choice || call.peer.address !== (choice.address ?? call.peer.address)) return;
     this.#choice = undefined;
+    if (Date.now() > choice.time + choiceLifetimeMillis) return;
     if (choice.action === "answer") call.answer();
     else call.hangUp();
   }
@@ -120,11 +122,14 @@ export class Line {
     if (canBeMissed) void storeEntry("missed");
     if (!call.isIncoming) void storeEntry("unanswered");
     let isAnswered = false;
-    let isAcceptedCallback = false;
+    let isAccepted = false;
     await new Promise<void>((resolve) => {
       const handleChange = () => {
         this.#ringer.setState(call.state);
-        isAcceptedCallback ||= call.isCallback && call.state === "connecting";
+        if (call.isIncoming && call.state === "connecting" && !isAccepted) {
+          isAccepted = true;
+          if (canBeMissed) void storeEntry("unconnected");
+        }
         if (call.state !== "incoming") void this.#host.notifications?.close("call");
         if (call.state === "connected" && !isAnswered) {
           isAnswered = true;
@@ -139,7 +144,7 @@ export class Line {
     });
 
     const wasDeclined = call.isIncoming && call.endReason === "declined";
-    const wasUnanswered = call.isIncoming && !isAcceptedCallback && ["timeout", "gone", "cancelled"].includes(call.endReason ?? "") && !isAnswered;
+    const wasUnanswered = call.isIncoming && !isAccepted && ["timeout", "gone", "cancelled"].includes(call.endReason ?? "") && !isAnswered;
     if (this.call === call && (wasDeclined || wasUnanswered || expectedEndReasons.includes(call.endReason ?? ""))) this.dismiss();
     if (wasUnanswered && canBeMissed && document.hidden) await this.#host.notifications?.showMissedCall(session, call.peer);
     if (!isAnswered && wasDeclined) await storeEntry("declined");

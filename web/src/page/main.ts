@@ -6,11 +6,18 @@ import { buildCallScreen } from "./call-screen.ts";
 import { buildConfirmationScreen } from "./confirmation-screen.ts";
 import { buildHomeScreen } from "./home-screens.ts";
 import { buildSignInScreen } from "./operator-screens.ts";
-import { buildAddScreen, buildPersonScreen, buildShareScreen, openPerson } from "./person-screens.ts";
+import { buildAddScreen, buildPersonScreen, buildShareScreen, buildWithheldScreen, openPerson } from "./person-screens.ts";
 import { buildOpenedPortalLinkScreen, buildPortalsScreen } from "./portal-screens.ts";
 import { preloadRuntime } from "./scripts.ts";
 import { buildExportScreen, buildLockScreen, buildTraceableScreen, buildWipeScreen } from "./settings-screens.ts";
-import { buildHomeChoiceScreen, buildImportScreen, buildJoinScreen, buildPhaseScreen, buildUnsupportedScreen } from "./start-screens.ts";
+import {
+  buildHomeChoiceScreen,
+  buildImportScreen,
+  buildJoinScreen,
+  buildPhaseScreen,
+  buildStorageLossScreen,
+  buildUnsupportedScreen,
+} from "./start-screens.ts";
 import { type Screen, View } from "./view.ts";
 
 const isSupported = ["WebAssembly", "RTCPeerConnection", "BroadcastChannel", "indexedDB"].every((name) => name in window) && "locks" in navigator;
@@ -34,10 +41,11 @@ function buildScreen(view: View): Screen {
     if (view.openedPortalLink) return buildOpenedPortalLinkScreen(view, view.openedPortalLink);
     if (dialog?.name === "portals") return buildPortalsScreen(view);
     if (view.homeOffer) return buildHomeChoiceScreen(view, view.homeOffer.invitation, view.homeOffer.region);
-    return dialog?.name === "import" ? buildImportScreen(view) : buildJoinScreen(view);
+    return dialog?.name === "import" ? buildImportScreen(view, dialog) : buildJoinScreen(view);
   }
   const context = { view, session, member };
   if (line.call) return buildCallScreen(context, line.call);
+  if (app.isStorageLost && dialog?.name !== "export") return buildStorageLossScreen(view);
   if (view.openedPortalLink) return buildOpenedPortalLinkScreen(view, view.openedPortalLink);
   switch (dialog?.name) {
     case "signIn":
@@ -46,6 +54,8 @@ function buildScreen(view: View): Screen {
       return buildPortalsScreen(view, context);
     case "person":
       return buildPersonScreen(context, dialog.peer, dialog.wasWithheld);
+    case "withheld":
+      return buildWithheldScreen(context);
     case "confirmation":
       return buildConfirmationScreen(context, dialog);
     case "add":
@@ -108,7 +118,7 @@ if (isSupported) {
   addEventListener("hashchange", app.handleChange);
   addEventListener("online", reportNetworkChange);
   addEventListener("pagehide", () => app.line.call?.state !== "incoming" && app.line.call?.hangUp());
-  addEventListener("beforeunload", (event) => app.line.isBusy && event.preventDefault());
+  addEventListener("beforeunload", (event) => (app.line.isBusy || app.isStorageLost) && event.preventDefault());
   document.addEventListener("visibilitychange", () => app.updateOwnership());
   for (const type of ["click", "keyup"]) addEventListener(type, () => app.line.handleUserInput());
   watchConnectionType();

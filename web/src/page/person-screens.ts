@@ -1,4 +1,4 @@
-import { hasErrorCode, type Peer } from "@vanterra/mist";
+import { hasErrorCode, hasSameKey, type Peer } from "@vanterra/mist";
 import { formatContactLink, parseLink } from "../links.ts";
 import type { Session } from "../session.ts";
 import { translate, UserError } from "../strings.ts";
@@ -17,6 +17,7 @@ let sharedCode: { link: string; modules?: boolean[][] } | undefined;
 export function openPerson(view: View, session: Session, addressText: string, name = ""): Promise<void> {
   return view.runAction(async () => {
     const address = await session.client.normalizeAddress(addressText);
+    if (session.member && hasSameKey(address, session.member.profile.address)) throw new UserError("ownAddress");
     view.openDialog({ name: "person", peer: { address, displayName: name.slice(0, maxNameLength), isWithheld: false } });
   });
 }
@@ -52,7 +53,7 @@ export function buildPersonScreen(context: Context, peer: Peer, wasWithheld = fa
   const toggleBlock = () =>
     view.runAction(async () => {
       const { ignoresWithheld } = session.contacts;
-      await session.changeContacts(member.profile.setBlocked(address, !isBlocked));
+      await session.setBlocked(member.profile, peer, !isBlocked);
       return session.contacts.ignoresWithheld && !ignoresWithheld ? "blockedNotice" : undefined;
     });
   return view.buildDialog(
@@ -75,6 +76,18 @@ export function buildPersonScreen(context: Context, peer: Peer, wasWithheld = fa
       : createButton("removeContact", removeContact),
     createButton(isBlocked ? "unblock" : "block", toggleBlock),
     createAddress(address),
+  );
+}
+
+/** A withheld caller has no address, so only all of them can be blocked. */
+export function buildWithheldScreen({ view, session, member }: Context): Screen {
+  const { ignoresWithheld, isContactsOnly } = session.contacts;
+  const toggleBlock = () => view.runAction(() => session.changeContacts(member.profile.setWithheldAccepted(ignoresWithheld)));
+  return view.buildDialog(
+    "withheld",
+    translate("withheldCaller"),
+    createText(ignoresWithheld ? "withheldBlocked" : "withheldText"),
+    !isContactsOnly && createButton(ignoresWithheld ? "withheldUnblock" : "withheldBlock", toggleBlock),
   );
 }
 
@@ -103,7 +116,7 @@ export function buildShareScreen({ view, session, member }: Context): Screen {
     "share",
     createName(member.displayName),
     createQRCode(sharedCode.modules ?? []),
-    createText("shareText"),
+    createText(session.contacts.isContactsOnly ? "shareContactsOnly" : "shareText"),
     "share" in navigator && createButton("sendLink", sendLink, "primary"),
     createButton("copyLink", copyLink),
     createAddress(member.profile.address),

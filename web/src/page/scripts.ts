@@ -38,6 +38,13 @@ export function startRuntime(): Runtime {
 /** Call it after the module has loaded, so that the worker's cache takes the module from the HTTP cache. */
 export async function registerServiceWorker(): Promise<ServiceWorkerRegistration> {
   // A registration would wait for the browser's check for an update, which takes minutes if the web host is blocked.
-  if (!(await navigator.serviceWorker.getRegistration())?.active) await navigator.serviceWorker.register(policy.createScriptURL(serviceWorkerPath));
-  return navigator.serviceWorker.ready;
+  const existing = await navigator.serviceWorker.getRegistration();
+  const registration = existing?.active ? existing : await navigator.serviceWorker.register(policy.createScriptURL(serviceWorkerPath));
+  // `serviceWorker.ready` would keep a registration that the browser has deleted, and stay pending after a failed installation.
+  while (!registration.active) {
+    const worker = registration.installing ?? registration.waiting;
+    if (!worker) throw new Error("the installation of the service worker has failed");
+    await new Promise((resolve) => worker.addEventListener("statechange", resolve, { once: true }));
+  }
+  return registration;
 }

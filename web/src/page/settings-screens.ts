@@ -16,7 +16,7 @@ export function createSettings({ view, session, member }: Context): Child[] {
     return createControl({ id: key, role: "switch", "aria-checked": String(isOn), disabled }, toggle, translate(key));
   };
   const blockedRows = blocked.map((address) => {
-    const peer = session.data.history.find((entry) => entry.peer.address === address)?.peer ?? { address, displayName: "", isWithheld: false };
+    const peer = session.findBlockedPeer(address);
     const openPerson = () => view.openDialog({ name: "person", peer });
     const children = [
       createElement("bdi", {}, session.describePeer(peer).name),
@@ -63,12 +63,19 @@ export function buildLockScreen({ view }: Context): Screen {
   );
 }
 
-export function buildExportScreen({ view, member }: Context): Screen {
+export function buildExportScreen({ view, session, member }: Context): Screen {
   const downloadBackup = async (password: string) => {
     const file = new Blob([await member.profile.exportEncrypted(password)], { type: "text/plain" });
     createElement("a", { href: URL.createObjectURL(file), download: backupFileName }).click();
+    await session.changeData({ hasBackup: true }).catch(console.warn); // The storage may be lost, which is a reason for a backup.
   };
-  return view.buildDialog("export", translate("export"), createText("exportText"), createPasswordForm(view, downloadBackup));
+  return view.buildDialog(
+    "export",
+    translate("export"),
+    createText("exportText"),
+    view.app.isEvictable && createElement("aside", {}, createText("evictableText")),
+    createPasswordForm(view, downloadBackup),
+  );
 }
 
 export function buildWipeScreen(view: View): Screen {

@@ -3,7 +3,7 @@ import { parseLink } from "../links.ts";
 import { type StringKey, translate, UserError } from "../strings.ts";
 import { type Child, createButton, createElement, createField, createForm, createText, createTitle } from "./dom.ts";
 import { createPortalsButton } from "./portal-screens.ts";
-import type { Screen, View } from "./view.ts";
+import type { ImportDialog, Screen, View } from "./view.ts";
 
 /** The SDK's limit for a file. */
 const maxBackupSize = 16 << 20;
@@ -44,6 +44,17 @@ export function buildPhaseScreen(view: View): Screen {
     default:
       return buildStartScreen("loading", "loading");
   }
+}
+
+export function buildStorageLossScreen(view: View): Screen {
+  return buildStartScreen(
+    "storage-lost",
+    "storageLostTitle",
+    createElement("aside", { class: "announced" }, createText("storageLostText")),
+    createButton("storageRestore", () => view.runAction(() => view.app.restoreStorage()), "primary"),
+    createButton("export", () => view.openDialog({ name: "export" })),
+    createButton("wipe", () => view.openDialog({ name: "wipe" }), "plain"),
+  );
 }
 
 async function explainJoinError(view: View, invitation: string, error: unknown): Promise<unknown> {
@@ -109,14 +120,29 @@ export function buildJoinScreen(view: View): Screen {
   );
 }
 
-export function buildImportScreen(view: View): Screen {
-  const importBackup = (fields: FormData) =>
+export function buildImportScreen(view: View, dialog: ImportDialog): Screen {
+  const importBackup = (fields: FormData, acceptsOtherNetwork = false) =>
     view.runAction(async () => {
+      dialog.refusedFields = undefined;
       const file = fields.get("importFile") as File;
       if (file.size > maxBackupSize) throw new MistError("wrong_file", `the file has ${file.size} bytes`);
-      await view.app.importBackup(await file.text(), String(fields.get("backupPassword")));
+      if (!(await view.app.importBackup(await file.text(), String(fields.get("backupPassword")), acceptsOtherNetwork))) {
+        dialog.refusedFields = fields;
+        return undefined;
+      }
       view.closeDialog();
+      return view.app.session?.storage.hasPassphrase ? undefined : "importedUnlocked";
     });
+  // A backup of this network that predates all its current keys looks the same, and is the only copy of that identity.
+  const { refusedFields } = dialog;
+  const refusal =
+    refusedFields &&
+    createElement(
+      "aside",
+      { class: "announced" },
+      createText("importOtherNetwork"),
+      createButton("importAnyway", () => dialog.refusedFields && importBackup(dialog.refusedFields, true), "plain"),
+    );
   const fields = [createField("importFile", { type: "file" }), createField("backupPassword", { type: "password", required: false })];
-  return view.buildDialog("import", translate("importTitle"), createText("importText"), createForm("import", importBackup, ...fields));
+  return view.buildDialog("import", translate("importTitle"), createText("importText"), refusal, createForm("import", importBackup, ...fields));
 }

@@ -8,9 +8,13 @@ export type Tab = "contacts" | "history" | "settings";
 
 export type Confirmation = { action: "historyClear" | "lockRemove" | "portalsRemove" } | { action: "removeContact"; contactName: string };
 
+/** `refusedFields` are those of a backup that has been refused as another network's. */
+export type ImportDialog = { name: "import"; refusedFields?: FormData };
+
 /** A screen that covers the current tab, until the user goes back. */
 export type Dialog =
-  | { name: "add" | "share" | "lock" | "export" | "import" | "wipe" | "traceable" | "portals" | "signIn" }
+  | { name: "add" | "share" | "lock" | "export" | "wipe" | "traceable" | "portals" | "signIn" | "withheld" }
+  | ImportDialog
   | { name: "person"; peer: Peer; wasWithheld?: boolean }
   | ({ name: "confirmation" } & Confirmation);
 
@@ -38,6 +42,8 @@ export class View {
   readonly #notice = document.getElementById("notice") as HTMLElement;
   readonly #announcement = document.getElementById("announcement") as HTMLElement;
   readonly #tapGuard = new TapGuard(this.#main);
+  /** The screen that a call has replaced, with what the user had typed. */
+  #interruptedScreen: { name: string | undefined; children: Element[] } | undefined;
   #noticeTimer: number | undefined;
   #isActionRunning = false;
 
@@ -51,8 +57,7 @@ export class View {
   render(): void {
     const { name, children } = this.#buildScreen(this);
     const isNew = this.#main.dataset.screen !== name;
-    this.#main.dataset.screen = name;
-    if (isNew) this.#main.replaceChildren();
+    if (isNew) this.#replaceScreen(name);
     this.#main.inert = this.#isActionRunning && !this.app.line.call; // A slow action must not keep the user from answering.
     updateChildren(
       this.#main,
@@ -118,6 +123,13 @@ export class View {
     this.#isActionRunning = false;
     this.render();
     (focused?.isConnected ? focused : this.#main.querySelector("h1"))?.focus({ preventScroll: true });
+  }
+
+  #replaceScreen(name: string): void {
+    const retainedChildren = this.#interruptedScreen?.name === name ? this.#interruptedScreen.children : [];
+    this.#interruptedScreen = name === "call" ? { name: this.#main.dataset.screen, children: Array.from(this.#main.children) } : undefined;
+    this.#main.dataset.screen = name;
+    this.#main.replaceChildren(...retainedChildren);
   }
 
   #navigate(dialog: Dialog | undefined): void {

@@ -1,7 +1,7 @@
 import { EncryptedStorage, Ownership, type Peer, type Phone, startInThisThread } from "@vanterra/mist";
 import type { Notifications } from "../notifications.ts";
 import { Session, storageName } from "../session.ts";
-import { updateSubscription } from "../subscription.ts";
+import { hasSubscriptionChanged, updateSubscription } from "../subscription.ts";
 import { sleep } from "../timers.ts";
 import { hasVisiblePage } from "./pages.ts";
 
@@ -29,6 +29,7 @@ export class BackgroundPhone {
   #declinedAddresses: string[] = [];
   #activityTime = 0;
   #isErased = false;
+  #isSubscriptionCurrent = false;
   #takeover = new AbortController();
 
   constructor(registration: ServiceWorkerRegistration, notifications: Notifications, compileModule: () => Promise<WebAssembly.Module>) {
@@ -51,6 +52,13 @@ export class BackgroundPhone {
       this.#shownAddresses.clear();
     });
     return this.#currentRun;
+  }
+
+  /** Returns false if the network still lacks the browser's subscription, and no page takes care of that. */
+  async renewSubscription(): Promise<boolean> {
+    await this.#currentRun; // It may have compared the subscriptions before the change.
+    this.#isSubscriptionCurrent = false;
+    return (await this.run()) === "owned_by_page" || this.#isSubscriptionCurrent;
   }
 
   async decline(address: string): Promise<void> {
@@ -119,9 +127,7 @@ export class BackgroundPhone {
       if (!(await Promise.race([connection, sleep(deadline - Date.now())]))) return;
     }
     this.#activityTime = Date.now();
-    if (phone.status.isSubscriptionGone || !(await this.#registration.pushManager.getSubscription())) {
-      void updateSubscription(session, phone, this.#registration.pushManager).catch(() => {}); // The next page tries again.
-    }
+    this.#updateSubscription(session, phone).catch(() => {}); // The next push or page tries again.
     while (Date.now() - this.#activityTime < quietPeriodMillis) {
       if (takeover.aborted || Date.now() > deadline) return; // The notification stays, and its page can still ring.
       await sleep(pollIntervalMillis);
@@ -129,6 +135,12 @@ export class BackgroundPhone {
     if (takeover.aborted) return;
     await session.suspend();
     if (!takeover.aborted && Date.now() - this.#activityTime >= quietPeriodMillis) await this.#notifications.close("call");
+  }
+
+  async #updateSubscription(session: Session, phone: Phone): Promise<void> {
+    const manager = this.#registration.pushManager;
+    if (phone.status.isSubscriptionGone || (await hasSubscriptionChanged(session, manager))) await updateSubscription(session, phone, manager);
+    this.#isSubscriptionCurrent = true;
   }
 
   async #handlePreview(session: Session, caller: Peer, isDeclined: boolean): Promise<void> {

@@ -8,9 +8,13 @@ declare const self: ServiceWorkerGlobalScope;
 
 /** How long a page that owns the phone gets to show its own notification. */
 const pageRingMillis = 4000;
+/** Safari counts a push as silent after 30 s without a notification. */
+const notificationDeadlineMillis = 20_000;
 
 const notifications = new Notifications(self.registration);
 const backgroundPhone = new BackgroundPhone(self.registration, notifications, () => WebAssembly.compileStreaming(fetchFile(WASM_PATH)));
+/** The part of `notifications.shownCount` that no further push may count as its own. */
+let claimedCount = 0;
 
 watchErasures(() => backgroundPhone.handleErasure());
 
@@ -19,7 +23,7 @@ self.addEventListener("install", (event) => event.waitUntil(Promise.all([cacheFi
 self.addEventListener("activate", (event) => event.waitUntil(deleteOtherCaches()));
 self.addEventListener("fetch", (event) => event.respondWith(fetchFile(event.request)));
 self.addEventListener("push", (event) => event.waitUntil(handlePush()));
-self.addEventListener("pushsubscriptionchange", (event) => event.waitUntil(backgroundPhone.run()));
+self.addEventListener("pushsubscriptionchange", (event) => event.waitUntil(handleSubscriptionChange()));
 self.addEventListener("notificationclick", (event) => event.waitUntil(handleClick(event)));
 
 async function cacheFiles(): Promise<void> {
@@ -28,9 +32,9 @@ async function cacheFiles(): Promise<void> {
   await (await caches.open(CACHE_NAME)).addAll(requests);
 }
 
-/** Lets a browser that has static routes read the cache without starting this worker. */
+/** Lets a browser that has static routes read the cache without starting this worker. A route matches only exact URLs, so one with a query needs `fetchFile`. */
 function bypassWorker(event: ExtendableEvent & { addRoutes?(route: object): Promise<void> }): Promise<void> | undefined {
-  return event.addRoutes?.({ condition: { requestMethod: "GET" }, source: { cacheName: CACHE_NAME } });
+  return event.addRoutes?.({ condition: { requestMethod: "GET", urlPattern: { pathname: "*", search: "" } }, source: { cacheName: CACHE_NAME } });
 }
 
 async function deleteOtherCaches(): Promise<void> {
@@ -44,19 +48,35 @@ async function fetchFile(request: Request | string): Promise<Response> {
 }
 
 /**
- * Every push shows a notification, because Safari ends a subscription after three that do not, and Chrome and Firefox
- * ration them. If nothing rings, it is a silent one, which a visible page makes unnecessary at once.
+ * Safari ends a subscription after three pushes that show no notification of their own. Chrome and Firefox ration those
+ * at whose end none is displayed.
  */
 async function handlePush(): Promise<void> {
-  if ((await backgroundPhone.run()) === "owned_by_page") await sleep(pageRingMillis);
-  if (await notifications.isAnyShown()) return;
+  const earlierCount = notifications.shownCount;
+  const handling = backgroundPhone.run().then((result) => (result === "owned_by_page" ? sleep(pageRingMillis) : undefined), console.warn);
+  await Promise.race([handling, sleep(notificationDeadlineMillis)]);
+  claimedCount = Math.max(claimedCount, earlierCount) + 1;
+  const hasOwnNotification = notifications.shownCount >= claimedCount;
+  if (!hasOwnNotification) await showSilentNotification();
+  await handling;
+  if (!(await notifications.isAnyShown())) await showSilentNotification();
+}
+
+/** Another notification, or a visible page, makes it unnecessary at once. */
+async function showSilentNotification(): Promise<void> {
   await notifications.showIdle();
-  if (await hasVisiblePage()) await notifications.close("idle");
+  if ((await notifications.isAnyShown("idle")) || (await hasVisiblePage())) await notifications.close("idle");
+}
+
+/** The browser does not repeat the event, and no push arrives until the network has the new subscription. */
+async function handleSubscriptionChange(): Promise<void> {
+  if (await backgroundPhone.renewSubscription()) return;
+  await notifications.showSubscriptionFailure();
 }
 
 async function handleClick({ action, notification }: NotificationEvent): Promise<void> {
   notification.close();
-  const choice = { action, address: notification.data } as CallChoice;
+  const choice = { action, address: notification.data, time: Date.now() } as CallChoice;
   const pages = await listPages();
   if (action === "decline") {
     for (const page of pages) page.postMessage(choice);

@@ -35,7 +35,7 @@ var phoneMethods = map[string]func(*phone, *parameters) (any, error){
 	"listPortalURLs":          func(m *phone, _ *parameters) (any, error) { return strings.Fields(m.ListWebSocketURLs()), nil },
 	"getVAPIDKey":             func(m *phone, _ *parameters) (any, error) { return m.GetVAPIDKey() },
 	"acknowledgeCallReport":   func(m *phone, p *parameters) (any, error) { return nil, m.AcknowledgeCallReport(p.Text) },
-	"acknowledgeDroppedCalls": func(m *phone, p *parameters) (any, error) { return nil, m.AcknowledgeDroppedCalls(p.Count) },
+	"acknowledgeDroppedCalls": (*phone).acknowledgeDroppedCalls,
 	"declinePreview":          func(m *phone, p *parameters) (any, error) { m.declinedCallers.Store(p.Address, true); return nil, nil },
 	"installBootstrap":        func(m *phone, p *parameters) (any, error) { return nil, m.InstallBootstrap(p.Text) },
 	"addPortalLink":           func(m *phone, p *parameters) (any, error) { return nil, m.AddPortalLink(p.Text) },
@@ -64,6 +64,7 @@ var callMethods = map[string]func(*mobile.Call, *parameters) (any, error){
 	"reject":       func(c *mobile.Call, _ *parameters) (any, error) { return nil, c.Reject() },
 	"rejectBusy":   func(c *mobile.Call, _ *parameters) (any, error) { return nil, c.RejectBusy() },
 	"rejectMedia":  func(c *mobile.Call, _ *parameters) (any, error) { return nil, c.RejectMedia() },
+	"reportGone":   func(c *mobile.Call, _ *parameters) (any, error) { return nil, c.ReportGone() },
 	"ignore":       func(c *mobile.Call, _ *parameters) (any, error) { return nil, c.Ignore() },
 	"hangUp":       func(c *mobile.Call, _ *parameters) (any, error) { c.HangUp(); return nil, nil },
 	"update":       func(c *mobile.Call, p *parameters) (any, error) { return c.Update(p.Text) },
@@ -101,6 +102,12 @@ func (m *phone) PreviewCall(caller *mobile.Peer) int32 {
 // LogWarning implements mobile.Logger.
 func (m *phone) LogWarning(message string) {
 	m.bridge.sendMessage(object{"event": object{"kind": "warning", "text": message}})
+}
+
+// acknowledgeDroppedCalls results in the remaining count, because the response may precede the status event.
+func (m *phone) acknowledgeDroppedCalls(p *parameters) (any, error) {
+	err := m.AcknowledgeDroppedCalls(p.Count)
+	return m.GetStatus().DroppedCallCount, err
 }
 
 func (m *phone) dial(p *parameters) (any, error) {
