@@ -109,6 +109,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} ({{ $labels.level }} group {{ $labels.group_name }}) refused a bundle or configuration, and runs the previous one."
+      - alert: MistSnapshotFails
+        expr: (mist_snapshot_failure == 1) * on (instance) group_left (level, group, group_name) mist:expected_router
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} ({{ $labels.level }} group {{ $labels.group_name }}) cannot write to its disk."
       - alert: MistRevocationsUncommitted
         expr: count(mist_revocations_uncommitted == 1 and on (instance) mist:expected_router)
         for: 30m

@@ -438,3 +438,16 @@ tests:
           - exp_labels: {severity: warning, instance: a, level: portal, group: "1", group_name: de}
             exp_annotations: {summary: "The public certificate of a (portal group de) is missing, not renewed or not stored."}
       - {eval_time: 25m, alertname: MistWebSocketCertificateFails}
+  - name: a spine cannot write its snapshot
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mist",instance="a"}', values: 1x10}
+      - {series: 'mist_info{instance="a",level="spine",group="1",group_name="north"}', values: 1x10}
+      - {series: 'mist_snapshot_failure{instance="a"}', values: 1x5 0x4}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: MistSnapshotFails
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, level: spine, group: "1", group_name: north}
+            exp_annotations: {summary: "a (spine group north) cannot write to its disk."}
+      - {eval_time: 8m, alertname: MistSnapshotFails}

@@ -54,7 +54,7 @@ func (r *Router) createCore(loaded *bundle.Bundle, environment node.Environment)
 
 func (r *Router) openSnapshotFile(path string) *storage.SnapshotFile {
 	file := storage.OpenSnapshotFile(path, r.logger)
-	r.closers = append(r.closers, file.Close)
+	r.closers, r.snapshotFiles = append(r.closers, file.Close), append(r.snapshotFiles, file)
 	return file
 }
 

@@ -31,9 +31,9 @@ type gauges struct {
 	// published is what other hosts and monitoring systems see of them.
 	published prometheus.Gatherer
 
-	info, cause, unlisted                  *labelGauge
-	slots, draining, retiring, clockOffset *metrics.Gauge
-	revocationsUncommitted                 *metrics.Gauge
+	info, cause, unlisted                   *labelGauge
+	slots, draining, retiring, clockOffset  *metrics.Gauge
+	revocationsUncommitted, snapshotFailure *metrics.Gauge
 
 	webSocketCertificateExpiry, webSocketCertificateFailure *metrics.Gauge
 
@@ -105,6 +105,7 @@ func newGauges(set *metrics.Set, self *topology.Router, version string) gauges {
 		sentBytes:         newOutputCounter("mist_link_sent_bytes_total", "UDP payload sent on links."),
 
 		revocationsUncommitted: set.NewGauge("revocations_uncommitted", "Whether the router holds a revocation list that some lighthouse group has yet to commit."),
+		snapshotFailure:        set.NewGauge("snapshot_failure", "Whether the router cannot write its record of takeovers or of its key time."),
 
 		webSocketCertificateExpiry:  set.NewGauge("websocket_certificate_expiry_timestamp_seconds", "End of a portal's public certificate, or 0 if it has none."),
 		webSocketCertificateFailure: set.NewGauge("websocket_certificate_failure", "Whether a portal's public certificate is missing, expired, not renewed or not stored."),
@@ -138,6 +139,11 @@ func (r *Router) buildReport() *status.Report {
 		report.RevocationsVersion, report.RevocationsDigest = version, digest.String()
 	}
 	report.ServiceFailures = r.services.listFailures()
+	for _, file := range r.snapshotFiles {
+		if err := file.GetFailure(); err != nil {
+			report.SnapshotErrors = append(report.SnapshotErrors, err.Error())
+		}
+	}
 	if err := current.Credentials.CheckValidity(time.Now()); err != nil {
 		report.CertificateError = err.Error()
 	}
@@ -189,6 +195,7 @@ func (r *Router) updateGauges(report *status.Report) {
 	g.clockOffset.Set(report.ClockOffset.Seconds())
 	g.draining.Set(toNumber[report.Draining])
 	g.revocationsUncommitted.Set(toNumber[r.distributor.IsListUncommitted()])
+	g.snapshotFailure.Set(toNumber[len(report.SnapshotErrors) > 0])
 	g.retiring.Set(toNumber[report.IsDispensable()])
 	g.homeReachable.Reset()
 	for home, isReachable := range r.getHomeReachability(r.configuration.Load().View) {

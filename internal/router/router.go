@@ -35,6 +35,7 @@ import (
 	"github.com/vanterra/mist/internal/router/linksetup"
 	"github.com/vanterra/mist/internal/router/phonenet"
 	"github.com/vanterra/mist/internal/router/status"
+	"github.com/vanterra/mist/internal/router/storage"
 	"github.com/vanterra/mist/internal/router/walltime"
 )
 
@@ -92,6 +93,8 @@ type Router struct {
 	// portal and sockets are nil above the lowest level.
 	portal  *portal.Portal
 	sockets *phonenet.Sockets
+	// snapshotFiles does not change after New.
+	snapshotFiles []*storage.SnapshotFile
 	// acmeManager is nil unless the portal obtains its certificate itself.
 	acmeManager *acme.Manager
 

@@ -49,6 +49,21 @@ func (n *Network) SumMoves(home topology.Home) (total Move, isFinished bool) {
 	return total, total.MovingSlotCount == 0 && total.SlotCount == topology.SlotCount
 }
 
+// listAbsentRetiringLighthouses returns the names of the retiring lighthouses of home, or nil if any of them answers.
+func (n *Network) listAbsentRetiringLighthouses(home topology.Home) (names []string) {
+	for _, router := range n.Routers {
+		isInHome := home.IsRegional() && router.HomeName == n.getHomeName(home) || !home.IsRegional() && router.HomeName == ""
+		if router.Level != topology.Lighthouse || !router.IsRetiring || !isInHome {
+			continue
+		}
+		if router.Report != nil {
+			return nil
+		}
+		names = append(names, safetext.Escape(router.Name))
+	}
+	return names
+}
+
 // writeMove writes nothing unless a move is in progress or has left a lighthouse without slots.
 func (n *Network) writeMove(output io.Writer, home topology.Home) {
 	total, isFinished := n.SumMoves(home)
@@ -62,11 +77,15 @@ func (n *Network) writeMove(output io.Writer, home topology.Home) {
 			emptied = append(emptied, safetext.Escape(router.Name))
 		}
 	}
+	absent := n.listAbsentRetiringLighthouses(home)
 	isPublished := !slices.ContainsFunc(n.Routers, func(router *Router) bool {
 		return router.Report != nil && (router.Report.TopologyVersion < total.Version || router.Report.Stage == topology.StageInstalled.String())
 	})
 	switch {
 	case total.Version == 0:
+	case !isFinished && total.SlotCount == topology.SlotCount && isPublished && len(absent) > 0:
+		fmt.Fprintf(output, "%sThe retiring lighthouses do not answer, and the others serve every slot. If they have never run, set finished_move = %d in %s, "+
+			"remove %s, and publish. Otherwise start them.\n", prefix, total.Version, location, strings.Join(absent, ", "))
 	case !isFinished:
 		fmt.Fprintf(output, "%sSlots are moving: the lighthouses that answer serve %d of %d, and have %d slot steps left. Keep all lighthouses running.\n",
 			prefix, total.SlotCount, topology.SlotCount, total.MovingSlotCount)

@@ -9,6 +9,21 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
+func TestAbsentGroupMayBeRemovedOnlyIfTheOthersServeEverySlot(t *testing.T) {
+	for _, slotCount := range []int{topology.SlotCount, topology.SlotCount - 1} {
+		for _, retiringReport := range []*Report{nil, {Group: 2, TopologyVersion: 3}} {
+			network := Network{Routers: []*Router{
+				{Report: &Report{Group: 1, TopologyVersion: 3, Move: &Move{Version: 3, SlotCount: slotCount, MovingSlotCount: 2048}}},
+				{Level: topology.Lighthouse, IsRetiring: true},
+				{Level: topology.Lighthouse, IsRetiring: true, Report: retiringReport},
+			}}
+			var output strings.Builder
+			network.writeMove(&output, topology.GlobalHome)
+			require.Equal(t, slotCount == topology.SlotCount && retiringReport == nil, strings.Contains(output.String(), "finished_move = 3"), output.String())
+		}
+	}
+}
+
 func TestRemovalIsReportedAsSafeOnlyAfterTheMove(t *testing.T) {
 	emptied := Move{Version: 3}
 	for name, test := range map[string]struct {

@@ -39,6 +39,8 @@ type Router struct {
 	AdminAddress string         `json:"admin_address"`
 	// HomeName is the home of a regional spine or lighthouse in the topology.
 	HomeName string `json:"home_name,omitempty"`
+	// IsRetiring is that of the topology.
+	IsRetiring bool `json:"retiring,omitempty"`
 	// Report is nil if the router did not answer.
 	Report   *Report  `json:"report"`
 	Problems []string `json:"problems,omitempty"`
@@ -154,6 +156,9 @@ func (r *Report) listProblems(newestVersion uint64, now time.Time) []string {
 	}
 	if r.UpdateError != "" {
 		problems = append(problems, r.UpdateError)
+	}
+	for _, snapshotError := range r.SnapshotErrors {
+		problems = append(problems, "cannot save a snapshot: "+snapshotError)
 	}
 	if r.WallClock.Sub(now).Abs() > timing.MaxClockSkew {
 		problems = append(problems, fmt.Sprintf("its clock reads %s, and this machine's %s", r.WallClock.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339)))

@@ -64,6 +64,8 @@ type Report struct {
 	ReachableRevocations uint64 `json:"reachable_revocations,omitempty"`
 	// UpdateError tells why an update is not stored, installed or completed.
 	UpdateError string `json:"update_error,omitempty"`
+	// SnapshotErrors tells why the router cannot write its record of takeovers or of its key time.
+	SnapshotErrors []string `json:"snapshot_errors,omitempty"`
 	// Move is set at a lighthouse once the slot map has changed.
 	Move *Move `json:"move,omitempty"`
 	// AddressError tells which of the topology's addresses the router cannot serve or dial.
