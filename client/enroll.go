@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -68,7 +69,7 @@ func (p *Profile) acceptInvitation(invitation string) (enrollment.Code, error) {
 
 func redeemInvitation(ctx context.Context, profile *Profile, request *phone.Enrollment, options Options) (err error) {
 	if installed, err := profile.readCertificate(); err == nil && installed.GetHome() != request.Home {
-		return ErrOtherHome
+		return fmt.Errorf("%w; a regional member needs a code that offers the same home (`mist issuer invite --offer-home`), and any other home needs a new identity", ErrOtherHome)
 	}
 	owner, err := acquireProfile(profile)
 	if err != nil {

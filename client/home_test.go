@@ -48,6 +48,7 @@ func TestInvitationOffersAHome(t *testing.T) {
 	code = network.CreateOffer(t, "Amara")
 	requireNoOffer(accepting, code)
 	require.ErrorIs(t, client.Enroll(ctx, accepting, plainCode, client.Options{}), client.ErrOtherHome)
+	require.ErrorContains(t, client.Enroll(ctx, accepting, plainCode, client.Options{}), "--offer-home")
 	require.NoError(t, client.Enroll(ctx, accepting, code, client.Options{}))
 	exported, err := accepting.Export()
 	require.NoError(t, err)

@@ -25,6 +25,9 @@ The issuer spends a code in its own file only after the commit. In the other ord
 The old file does not show which codes are spent, because each record is sealed under its code, and cancelled codes were deleted. So they cannot get rows.
 One row commits a hash of all invitations at the conversion instead. An older snapshot has another hash, and stops the issuer.
 
+A snapshot that is restored before that row is committed goes unnoticed, and this is a limit. The issuer redeems nothing between the conversion and the commit, so only a snapshot from before the conversion matters.
+The earlier release kept no durable record outside the issuer's disk. An upgrade from that snapshot therefore has the same input as an upgrade of a network in which the code was never spent, where the code must work.
+
 ## What failed
 
 The first version relied on `mayEvaluate`, which assumes that its caller has checked the slot's owner. The model test offered rows to both groups, and
