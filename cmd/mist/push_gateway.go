@@ -49,7 +49,7 @@ func newPushGatewayCommand() *cobra.Command {
 			gateway := pushgateway.New(file, openLog(command.ErrOrStderr()))
 			servers, ctx := errgroup.WithContext(command.Context())
 			servers.Go(func() error {
-				return gateway.Serve(ctx, reachability.AnswerPings(socket, file.GetKeys().Request, time.Now))
+				return gateway.Serve(ctx, reachability.AnswerPings(socket, file.GetKeys().Request, time.Now, gateway.HasFailingService))
 			})
 			if metricsAddress.IsValid() {
 				servers.Go(func() error { return serveMetrics(ctx, metricsAddress, gateway.Requests) })

@@ -21,7 +21,7 @@ func TestServicesAreComparedWithTheRoutersWallClock(t *testing.T) {
 	require.NoError(t, err)
 	defer socket.Close()
 	go func() {
-		_, _, _ = reachability.AnswerPings(socket, key, r.wallClock.ReadTime).ReadFrom(make([]byte, 100))
+		_, _, _ = reachability.AnswerPings(socket, key, r.wallClock.ReadTime, func(time.Time) bool { return false }).ReadFrom(make([]byte, 100))
 	}()
 	address := netip.MustParseAddrPort(socket.LocalAddr().String())
 	endpoints := r.listServices(&bundle.Bundle{View: &topology.View{

@@ -45,6 +45,7 @@ type sender struct {
 	// retryBudget gains a token for each first try and each accepted message, so a service that fails gets at most twice its load.
 	// It holds a retry for every request that a dropped connection can fail at once.
 	retryBudget *rate.Limiter
+	failures    failureRun
 
 	mutex sync.Mutex
 	seed  maphash.Seed

@@ -40,6 +40,8 @@ const (
 	CauseNoQuorum  = "no_quorum"
 	CauseRefused   = "refused"
 	CauseForbidden = "forbidden_peer"
+	// CausePushFailure is that of a gateway whose pushes to some service all fail.
+	CausePushFailure = "push_failure"
 	// CauseExpiredCertificate is that of a WebSocket that browsers refuse.
 	CauseExpiredCertificate = "expired_certificate"
 )

@@ -19,6 +19,7 @@ const pingMarker = 0x80
 const (
 	storageErrorOptionType = codec.OptionBit | 0x15
 	noQuorumOptionType     = codec.OptionBit | 0x16
+	pushFailureOptionType  = codec.OptionBit | 0x17
 )
 
 // ping is the request of a lighthouse (crypt.Uplink) and the reply of a service (crypt.Downlink).
@@ -28,6 +29,8 @@ type ping struct {
 	unixTime int64
 	// faults is optional, and zero except in a reply of the issuer.
 	faults enrollment.IssuerFaults
+	// hasPushFailure is optional, and false except in a reply of a push gateway. It names no service, which could name a member's country.
+	hasPushFailure bool
 }
 
 func (p *ping) transcode(c *codec.Codec) {
@@ -43,6 +46,9 @@ func (p *ping) sealDatagram(key *crypt.LayerKey, direction crypt.Direction) []by
 	if p.faults.LacksLeader {
 		options = codec.AppendOption(options, noQuorumOptionType, nil)
 	}
+	if p.hasPushFailure {
+		options = codec.AppendOption(options, pushFailureOptionType, nil)
+	}
 	return key.Seal([]byte{pingMarker}, direction, codec.Append(options, p.transcode))
 }
 
@@ -52,6 +58,7 @@ func (p *ping) openDatagram(datagram []byte, key *crypt.LayerKey, direction cryp
 	}
 	plaintext, isAuthentic := key.Open(nil, direction, datagram[1:])
 	p.faults = enrollment.IssuerFaults{HasStorageError: codec.HasOption(plaintext, storageErrorOptionType), LacksLeader: codec.HasOption(plaintext, noQuorumOptionType)}
+	p.hasPushFailure = codec.HasOption(plaintext, pushFailureOptionType)
 	return isAuthentic && codec.Parse(codec.SkipOptions(plaintext), p.transcode)
 }
 
@@ -77,6 +84,9 @@ func NewServiceEndpoint(kind string, source netip.Addr, address netip.AddrPort, 
 		if reply.faults.LacksLeader {
 			return CauseNoQuorum, "a lighthouse group has no leader that reaches it, so that group's codes cannot be redeemed or canceled"
 		}
+		if reply.hasPushFailure {
+			return CausePushFailure, "one of its push services has accepted none of its recent pushes; see its log"
+		}
 		return "", ""
 	}}
 }
@@ -84,19 +94,20 @@ func NewServiceEndpoint(kind string, source netip.Addr, address netip.AddrPort, 
 // pingResponder is a service's socket that answers pings by itself.
 type pingResponder struct {
 	net.PacketConn
-	key        *crypt.LayerKey
-	readClock  func() time.Time
-	handlePing func(lighthouseTime time.Time) enrollment.IssuerFaults
+	key       *crypt.LayerKey
+	readClock func() time.Time
+	// getFaults returns a reply that has only its optional fields.
+	getFaults func(lighthouseTime time.Time) ping
 }
 
-// AnswerPings returns socket with a ReadFrom that answers the checks of lighthouses, and returns all other datagrams.
-func AnswerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time) net.PacketConn {
-	return AnswerIssuerPings(socket, channelKey, readClock, func(time.Time) enrollment.IssuerFaults { return enrollment.IssuerFaults{} })
+// AnswerPings returns a push gateway's socket with a ReadFrom that answers the checks of lighthouses, and returns all other datagrams.
+func AnswerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time, hasPushFailure func(now time.Time) bool) net.PacketConn {
+	return &pingResponder{socket, derivePingKey(channelKey), readClock, func(time.Time) ping { return ping{hasPushFailure: hasPushFailure(readClock())} }}
 }
 
-// AnswerIssuerPings is AnswerPings that maps the time of each ping to the faults in its reply.
+// AnswerIssuerPings is AnswerPings for the issuer. handlePing maps the time of each ping to the faults in its reply.
 func AnswerIssuerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time, handlePing func(lighthouseTime time.Time) enrollment.IssuerFaults) net.PacketConn {
-	return &pingResponder{socket, derivePingKey(channelKey), readClock, handlePing}
+	return &pingResponder{socket, derivePingKey(channelKey), readClock, func(lighthouseTime time.Time) ping { return ping{faults: handlePing(lighthouseTime)} }}
 }
 
 func (r *pingResponder) ReadFrom(buffer []byte) (int, net.Addr, error) {
@@ -106,7 +117,8 @@ func (r *pingResponder) ReadFrom(buffer []byte) (int, net.Addr, error) {
 		if err != nil || !request.openDatagram(buffer[:size], r.key, crypt.Uplink) {
 			return size, source, err
 		}
-		reply := ping{nonce: request.nonce, unixTime: r.readClock().Unix(), faults: r.handlePing(time.Unix(request.unixTime, 0))}
+		reply := r.getFaults(time.Unix(request.unixTime, 0))
+		reply.nonce, reply.unixTime = request.nonce, r.readClock().Unix()
 		_, _ = r.WriteTo(reply.sealDatagram(r.key, crypt.Downlink), source) // The lighthouse retransmits.
 	}
 }

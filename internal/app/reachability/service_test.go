@@ -17,21 +17,24 @@ import (
 
 func TestServiceCheckNamesAWrongKeyAndAWrongClock(t *testing.T) {
 	shorttest.SkipUnlessSelected(t)
-	startService := func(key crypt.LayerKey, clockOffset time.Duration) Endpoint {
+	startService := func(key crypt.LayerKey, clockOffset time.Duration, hasPushFailure bool) Endpoint {
 		socket, err := net.ListenPacket("udp", "127.0.0.1:0")
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = socket.Close() })
 		go func() {
-			responder := AnswerPings(socket, key, func() time.Time { return time.Now().Add(clockOffset) })
+			responder := AnswerPings(socket, key, func() time.Time { return time.Now().Add(clockOffset) }, func(time.Time) bool { return hasPushFailure })
 			for err := error(nil); err == nil; {
 				_, _, err = responder.ReadFrom(make([]byte, 100))
 			}
 		}()
 		return NewServiceEndpoint(KindIssuer, netip.Addr{}, netip.MustParseAddrPort(socket.LocalAddr().String()), crypt.LayerKey{1}, time.Now)
 	}
-	failures := ListFailures(t.Context(), []Endpoint{startService(crypt.LayerKey{1}, 0), startService(crypt.LayerKey{2}, 0), startService(crypt.LayerKey{1}, -10*time.Hour)})
-	require.Len(t, failures, 2)
-	require.Equal(t, []string{CauseNoAnswer, CauseWrongClock}, []string{failures[0].Cause, failures[1].Cause})
+	failures := ListFailures(t.Context(), []Endpoint{
+		startService(crypt.LayerKey{1}, 0, false), startService(crypt.LayerKey{2}, 0, false), startService(crypt.LayerKey{1}, -10*time.Hour, false),
+		startService(crypt.LayerKey{1}, 0, true),
+	})
+	require.Len(t, failures, 3)
+	require.Equal(t, []string{CauseNoAnswer, CauseWrongClock, CausePushFailure}, []string{failures[0].Cause, failures[1].Cause, failures[2].Cause})
 }
 
 func openPlaintext(p *ping, plaintext []byte) bool {

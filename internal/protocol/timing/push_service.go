@@ -13,6 +13,10 @@ const (
 	// DefaultPushBackoff follows a refusal for rate without Retry-After. It is the interval of ntfy's default limit.
 	// It also bounds the Retry-After of a server error.
 	DefaultPushBackoff = 5 * time.Second
+	// A gateway reports a service whose pushes have all failed for PushFailureDelay, which outlasts the retries of one call.
+	// The report ends with the next success, or PushFailureRetention after the last failure. The alert needs 2 minutes.
+	PushFailureDelay     = 3 * time.Minute
+	PushFailureRetention = 10 * time.Minute
 	// MaxPushBackoff bounds Retry-After, and with it how long a gateway's memory shows that an endpoint was used.
 	MaxPushBackoff = time.Hour
 	// PushSecretLifetime is the least time for which a gateway reuses the key exchanges of a push, and half of the longest. It
