@@ -1,0 +1,10 @@
+# One member filled a portal and a region's redirects for good
+
+- **Found by** an independent reviewer of the known issues (a model), by reading. A modified client then showed it on unchanged routers.
+- **Symptom.** A revoked member's client attached again and again, and requested a redirect for each attachment. The portal then refused every wake and login, and the relays every new redirect.
+  A member could hold all of a portal's WebSockets in the same way.
+- **Cause.** One uplink handle marked any number of attachments as registered, and nothing ever removed that mark.
+- **Fix.** From half of its table on, a portal or a relay requires a [validation](../validation.md) by the member's lighthouse. So does a portal whose WebSockets are exhausted.
+- **Cost.** None without a flood. The journal entry has the cost during one.
+- **Tests.** `TestHalfFullTableStartsAValidation`, `TestRoundRemovesOnlyTheRegisteredAttachmentsThatLackAValidation`, `TestOnlyRegisteredConnectionsThatFillTheTableStartAValidation`, `TestGrantsWithoutAValidationFillHalfOfTheTable`,
+  `TestOnlyTheCurrentBindingOfAMemberIsValidated`, `TestValidationKeepsOnlyTheAttachmentsOfCurrentBindings`, `TestPhonesReplaceAPortalWithoutARegistrationAfterAFloodOfRedirects`.

@@ -1,0 +1,39 @@
+# A half-full table keeps only what a current binding names
+
+## Problem
+
+A portal protected an attachment for good once any frame had the flag *registered*, and a relay stored every redirect that a spine granted. A spine grants by the uplink handle alone, and a refusal also has that flag.
+One member could therefore [fill both tables](bugs/member-fills-portal.md), also after its revocation. Neither router may learn whose entries they are.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Two entries for each uplink handle. | A member gets 8 handles a second, which are valid for up to two epochs. It fills a table in hours, and a revocation does not void them. |
+| A pseudonym or a class of the member in the handle. | A spine or a portal could link a phone's visits. |
+| A full portal evicts from the network with the most attachments. | A phone's address follows its newest packet, so a sender of forged addresses would evict the phones behind a large NAT. |
+| Every binding refresh gets a reply, which renews the mark. | A round would take 15 minutes, in which a flood refills the table. A portal would also see on every day which phones' group is down. |
+| The lighthouse counts each member's grants. | The count would show a dump who has replaced a portal. |
+| From half of a table on, the router requires a validation. | Chosen. No router keeps a count, and nothing changes without a flood. |
+
+## Details that the design needed
+
+- **The lighthouse replies by the stored route, and the relay compares the delivery IDs.** A reply by the request's own route would let one binding validate any number of attachments. Now a member gains two entries with each registration,
+  which its quota bounds at about 500 in a portal's round, and 20,000 at a relay.
+- **The phone seals the redirect's tag for its spine.** A portal sees that tag, so no lighthouse may.
+- **A relay also refuses to prolong a redirect.** A member could otherwise collect validated entries for hours.
+- **A portal flags an attachment at its first request.** If it flagged all at once, those without a flag would be the new ones until the pass had reached them.
+- **A round ends while a lighthouse group is down.** The flags of that group's phones would otherwise stay, and show them.
+
+## Cost
+
+Without a flood there is none. During one, each phone of the portal sends one refresh every 35 s. A phone loses the attachment if it answers none of four requests in 28 s, and replaces it like any lost portal.
+That includes every phone of release 8bd45e4d, which also registers in place of a redirect while a relay's table is half full.
+
+A running lighthouse sees who requests a validation, and so who uses a portal or a region that is being flooded. A dump shows that only for the replies that no spine has acknowledged yet.
+
+## What remains
+
+A member can still occupy half of each table, and a portal's whole table while a lighthouse group is down. It can fill a portal for up to one round if it completes over 10,000 handshakes a second.
