@@ -29,14 +29,12 @@ func TestCallEndsWhenAKilledWithheldCallerReturnsLate(t *testing.T) {
 
 func TestEndOfASubscriptionOutlastsARestartOfTheGroup(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "the group has forgotten the end of the subscription", func(t *testing.T) {
-		network, alice, bob := startApplication(t, 0)
-		endSubscription(t, network, alice, bob)
-		applyToAll(getLighthouses(network, bob.Phone), (*simnet.Router).Restart)
-		network.WaitUntil(network.IsReady)
-		network.Run(20 * time.Second)
-		require.ErrorIs(t, waitForResult(network, bob.Suspend(time.Minute)), phone.ErrSubscriptionGone, "the group has forgotten the end of the subscription")
-	})
+	network, alice, bob := startApplication(t, 0)
+	endSubscription(t, network, alice, bob)
+	applyToAll(getLighthouses(network, bob.Phone), (*simnet.Router).Restart)
+	network.WaitUntil(network.IsReady)
+	network.Run(20 * time.Second)
+	require.ErrorIs(t, waitForResult(network, bob.Suspend(time.Minute)), phone.ErrSubscriptionGone, "the group has forgotten the end of the subscription")
 }
 
 // The SDK's Dial calls Wake, and waits until the core accepts the call.

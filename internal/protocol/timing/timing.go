@@ -286,7 +286,7 @@ const (
 	DemotionDelay = 4 * time.Second
 	// SpineLossTimeout is how long a leader may reach fewer spine groups than a follower before it hands over.
 	SpineLossTimeout = 1500 * time.Millisecond
-	// RowErasureDelay, plus RowErasureDelayPerChunk for every 512 bindings, is the time from a registration
+	// RowErasureDelay, plus RowErasureDelayPerChunk for every 512 bindings, is the longest time from a registration
 	// to the checkpoint that erases the binding that it replaced.
 	RowErasureDelay         = 30 * time.Second
 	RowErasureDelayPerChunk = time.Second

@@ -38,7 +38,8 @@ func (s *store) getErasureDelay() time.Duration {
 // commit waits for the whole table. It must run again after each sync, and at erasureTime.
 func (s *store) advanceCheckpoint(now clock.Time) {
 	if s.hasChanged {
-		s.hasChanged, s.erasureTime = false, min(s.erasureTime, now.Add(s.getErasureDelay()))
+		// The file system records the time of a checkpoint, which must not follow from that of the change.
+		s.hasChanged, s.erasureTime = false, min(s.erasureTime, now.GetNextMultiple(s.getErasureDelay()))
 	}
 	switch c := s.checkpoint; {
 	case c == nil || s.durableIndex < c.lastIndex:

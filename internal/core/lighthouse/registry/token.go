@@ -119,10 +119,18 @@ func (r *Replica) MarkSuspended(id *identity.ID, version uint64) {
 	}
 }
 
-// MarkTokenGone erases the push token of id but for its ID, if that is tokenID. The next checkpoint stores this.
+// MarkTokenGone erases the push token of id but for its ID, if that is tokenID. A leader also commits the row again with
+// that token, which completePushToken applies at every member and in every replay.
 func (r *Replica) MarkTokenGone(id *identity.ID, tokenID push.TokenID) {
-	if entry := r.findTokenEntry(id); entry != nil && entry.token.GetStatus().ID == tokenID {
-		entry.token.Erase()
-		r.store.hasChanged, r.scheduler.hasWork = true, true
+	entry := r.findTokenEntry(id)
+	if entry == nil || entry.token.GetStatus() != (push.TokenStatus{ID: tokenID}) {
+		return
+	}
+	entry.token.Erase()
+	r.store.hasChanged, r.scheduler.hasWork = true, true
+	if r.IsLeader() && r.leadership.mover.mayEvaluate(id) {
+		_, index, _ := r.store.table.find(id[:])
+		queued := r.leadership.mover.reserveRows(1)
+		queued.rows = r.store.table.appendStoredRow(queued.rows, index)
 	}
 }
