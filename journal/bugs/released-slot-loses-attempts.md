@@ -7,6 +7,5 @@
 - **A second bug.** The new test showed that every step of a move restarted the 10 s for which a leader withholds pending records. A phone's fetch then gave up, and the report waited for its next wake or suspension.
   The wait now restarts only while a slot is acquired and not yet settled.
 - **Cost.** The source sends each such record to the target for up to a minute, also after the short gap of a normal move.
-- **Limits.** The record is lost if the target takes over a minute, or if none of its members can be reached. An attempt whose *caller's* slot is released reaches no callee's group, and stays unreported.
-  While a long move keeps acquiring slots, a fetch can still give up.
+- **Limits.** The record is lost if the target takes over a minute, or if none of its members can be reached. [A later fix](released-slot-loses-callers.md) covers a released caller, and fetches during a long move.
 - **Tests.** `TestAttemptIsReportedIfItEndsWhileTheTargetOfItsMoveHasNoLeader`, `TestAttemptRingsOnceIfItOutlastsAnOutageOfTheTargetOfItsMove`.

@@ -138,6 +138,7 @@ func (a *Authority) signNextVersion(publication Publication) (map[string][]byte,
 	if err != nil {
 		return nil, err
 	}
+	network.RetiredSigners = a.listRetiredSigners(network)
 	directory, err := network.SignDirectory(a.getSigner(), a.state.Keys.Keys, a.getPublishedNetwork().SignedDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("%s: phones would refuse the directory: %w", publication.Spec.Source, err)

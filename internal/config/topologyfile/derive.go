@@ -81,7 +81,7 @@ func (n *Network) GetDirectory() *topology.Directory {
 		Version: n.DirectoryVersion, Authorities: n.Authorities, HandleEpoch: n.HandleEpoch, Issuer: n.Issuer.Directory,
 		Spines: global.Spines, Lighthouses: global.Lighthouses, Slots: global.Slots,
 		TURNServers: global.TURNServers, TURNGeneration: global.TURNGeneration, Push: global.Push, RevokedPortals: n.RevokedPortals,
-		Revocations: n.DirectoryRevocations,
+		Revocations: n.DirectoryRevocations, RetiredSigners: n.RetiredSigners,
 	}
 	for _, id := range n.ListRegionalHomes() {
 		directory.Homes = append(directory.Homes, n.getHomeDirectory(id))

@@ -45,6 +45,8 @@ type Network struct {
 	RevokedPortals []topology.PortalKeyDigest `json:",omitempty"`
 	// DirectoryRevocations is topology.Directory.Revocations.
 	DirectoryRevocations topology.Revocations `json:",omitzero"`
+	// RetiredSigners is topology.Directory.RetiredSigners.
+	RetiredSigners []ed25519.PublicKey `json:",omitempty"`
 	// PortalLinks holds the link of each set of unlisted portals, by the set's name.
 	PortalLinks map[string]*portallink.Contents `json:",omitempty"`
 	// FormerGroups and FormerNodes were in an earlier version. They keep their IDs in case they return.

@@ -71,7 +71,8 @@ func (l *Lighthouse) sendFinalReceipt(now clock.Time, receipt calls.Receipt) {
 }
 
 func (l *Lighthouse) deliverByTenure(now clock.Time, forward *signaling.Forward, recipient *handlePlaintext, source forwardSource) {
-	if l.referIfMoved(recipient, forward, source) {
+	// Only the owner can store a final message.
+	if (forward.IsFinal || !l.isReturnedToSource(&recipient.locator, source.referralCount)) && l.referIfMoved(recipient, forward, source) {
 		return
 	}
 	id, binding, found := l.replica.LookupPrefix(recipient.locator.Prefix)
@@ -192,7 +193,7 @@ func (l *Lighthouse) newBoxRequest(forward *signaling.Forward, source forwardSou
 
 // deliverInvite keeps the transmission for the next leader unless this member can serve it. The caller then gets no receipt.
 func (l *Lighthouse) deliverInvite(now clock.Time, forward *signaling.Forward, callee *signaling.Locator, source forwardSource) {
-	if source.referralCount > 0 && l.replica.HasReleased(int(callee.Slot)) {
+	if l.isReturnedToSource(callee, source.referralCount) {
 		if transmission := l.newTransmission(forward, callee, source); l.calls.KeepUnservedInvite(now, &transmission) {
 			l.sendCopies(forward, callee, source)
 		}

@@ -184,6 +184,13 @@ func (l *Lighthouse) sendCopies(forward *signaling.Forward, callee *signaling.Lo
 	}
 }
 
+// isReturnedToSource reports whether this group has released the slot of phone, and its target has referred a message back because it does not
+// serve that slot yet. No group can then change the binding, so this one's row is no older than that of a replica which lags.
+func (l *Lighthouse) isReturnedToSource(phone *signaling.Locator, referralCount uint8) bool {
+	_, _, found := l.replica.LookupPrefix(phone.Prefix)
+	return referralCount > 0 && found && l.replica.HasReleased(int(phone.Slot))
+}
+
 // referIfMoved reports whether another group serves the recipient of forward, and then passes it on.
 func (l *Lighthouse) referIfMoved(recipient *handlePlaintext, forward *signaling.Forward, source forwardSource) bool {
 	slot := int(recipient.locator.Slot)

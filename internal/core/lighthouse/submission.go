@@ -59,7 +59,7 @@ func (l *Lighthouse) routeSubmission(now clock.Time, origin *requestContext, sen
 		origin.route = binding.Route
 	}
 	switch {
-	case !l.servesSlot(int(sender.locator.Slot)):
+	case !l.servesSlot(int(sender.locator.Slot)) && (origin.class != wire.ClassInvite || !l.isReturnedToSource(&sender.locator, origin.referralCount)):
 		l.referToOwner(int(sender.locator.Slot), newSubmissionReferral(origin, sender, plaintext), origin.class, origin.deadline)
 	case !found && origin.class == wire.ClassInvite && l.replica.HasLease(now):
 		// The group has lost the binding. This reason makes the phone refresh its own.

@@ -58,8 +58,10 @@ func (t *callTable) handleRecord(now clock.Time, via path, response *signaling.D
 	case !opened.hasUnlistedSigner:
 		t.incoming.Acknowledge(now, attempt)
 	case t.phone.isDirectoryCurrentFor(report.Time):
-		// The signer has been retired since the call. The handshake still proves the caller's key.
+		// The handshake still proves the caller's key. Unless a retired signer has certified that, the caller may have invented it, and
+		// must get no further than by withholding its ID.
 		report.Caller.DisplayName = ""
+		report.IsUncertified = !opened.certificate.Verify(t.phone.directory.RetiredSigners)
 		t.screenReport(now, attempt, report)
 	default:
 		t.hasUnverifiedRecord = true
@@ -102,7 +104,11 @@ func (t *callTable) screenReport(now clock.Time, attempt *incomingAttempt, repor
 
 // admitReport reports whether the application admits the caller of report. Otherwise it acknowledges or defers attempt.
 func (t *callTable) admitReport(now clock.Time, attempt *incomingAttempt, report incoming.Report) bool {
-	switch screening := t.phone.screenCaller(report.Caller); {
+	screening := t.phone.screenCaller(report.Caller)
+	if report.IsUncertified && !screening.isBlocked() && screening != ScreeningDefer {
+		screening = t.phone.screenCaller(Caller{Withheld: true})
+	}
+	switch {
 	case screening.isBlocked():
 		t.incoming.Acknowledge(now, attempt)
 	case screening == ScreeningDefer:

@@ -242,6 +242,7 @@ func TestRecordOfANewSignerStaysUntilTheDirectoryListsIt(t *testing.T) {
 func TestOldRecordOfARetiredSignerIsScreenedByItsKeyAndReportedWithoutAName(t *testing.T) {
 	for _, isBlocked := range []bool{false, true} {
 		f, request, _ := newOutdatedFixture(t)
+		f.host.config.Directory.RetiredSigners = newFixture(t).host.config.Directory.Authorities
 		f.host.config.ReadWallClock = func() time.Time { return sampleCallTime.Add(6 * dayDuration) }
 		f.host.config.ScreenCaller = func(_ *Phone, caller Caller) Screening {
 			if caller.Withheld || isBlocked && caller.ID == alice.PrivateKey.GetID() {

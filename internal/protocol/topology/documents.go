@@ -108,7 +108,7 @@ func (d *Directory) validate() error {
 	if len(d.Regions) == 0 {
 		return errors.New("directory has no region")
 	}
-	return errors.Join(d.validateHomes(), validateAuthorities(d.Authorities))
+	return errors.Join(d.validateHomes(), validateAuthorities(d.Authorities), validateKeySizes(d.RetiredSigners))
 }
 
 func (b *Bootstrap) validate() error {
@@ -122,7 +122,11 @@ func validateAuthorities(authorities []ed25519.PublicKey) error {
 	if len(authorities) == 0 {
 		return errors.New("document names no authority")
 	}
-	if slices.ContainsFunc(authorities, func(key ed25519.PublicKey) bool { return len(key) != ed25519.PublicKeySize }) {
+	return validateKeySizes(authorities)
+}
+
+func validateKeySizes(keys []ed25519.PublicKey) error {
+	if slices.ContainsFunc(keys, func(key ed25519.PublicKey) bool { return len(key) != ed25519.PublicKeySize }) {
 		return errMalformedAuthority
 	}
 	return nil

@@ -120,6 +120,8 @@ type Directory struct {
 	RevokedPortals []PortalKeyDigest `cbor:"80,keyasint,omitempty"`
 	// Revocations limits the use of earlier versions.
 	Revocations Revocations `cbor:"81,keyasint,omitzero"`
+	// RetiredSigners holds the latest keys that have left ListMemberSigners. They only tell an earlier call's certificate from a self-made one.
+	RetiredSigners []ed25519.PublicKey `cbor:"82,keyasint,omitempty"`
 
 	// A DirectoryCache sets the remaining fields. Key is its holder's, and NeedsKey reports that a portal or the pass is in a record which
 	// the holder cannot decrypt. MemberPass is zero if the holder has never decrypted one.

@@ -43,7 +43,7 @@ func (l *Leader) getVisibility(now clock.Time, id *identity.ID, record *inbox.Re
 			return visibilityHidden // The caller's next transmission can still make it ring.
 		}
 		return visibilityReported
-	case tracked != nil && !tracked.IsCancelled, tracked == nil && now < l.recoveryEndTime && l.mayBeInProgress(record):
+	case tracked != nil && !tracked.IsCancelled, tracked == nil && l.isRecovering(now, id) && l.mayBeInProgress(record):
 		return visibilityUnknown
 	case isUndecided(record):
 		return visibilityAbandoned

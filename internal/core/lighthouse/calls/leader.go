@@ -6,6 +6,8 @@
 package calls
 
 import (
+	"slices"
+
 	"github.com/vanterra/mist/internal/core/admission"
 	"github.com/vanterra/mist/internal/core/lighthouse/attempt"
 	"github.com/vanterra/mist/internal/core/lighthouse/downlink"
@@ -18,6 +20,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // Config is everything that a Leader uses.
@@ -45,10 +48,10 @@ type Leader struct {
 	requests    requestTable
 	uncommitted uncommittedTable
 	pacer       admission.CalleePacer
-	// recoveryEndTime is when the callers of all pending records have had the time to transmit to this leader. It is
-	// clock.Never while this member does not serve.
-	recoveryEndTime clock.Time
-	moveProgress    registry.MoveProgress
+	// recoveryEndTimes holds, by slot, when the callers of its pending records have had the time to transmit to this leader. It is
+	// nil while this member does not serve, and has clock.Never for the slots of other groups.
+	recoveryEndTimes []clock.Time
+	moveProgress     registry.MoveProgress
 }
 
 type trackedAttempt = attempt.Attempt[attemptState]
@@ -79,7 +82,7 @@ type attemptState struct {
 
 // NewLeader returns a leader that receives the inbox and proposal events of config.Replica.
 func NewLeader(config Config) *Leader {
-	leader := &Leader{Config: config, recoveryEndTime: clock.Never}
+	leader := &Leader{Config: config}
 	config.Replica.SetInboxHandler(leader.handleCommit)
 	config.Replica.SetProposalHandler(leader.handleProposal)
 	return leader
@@ -101,12 +104,9 @@ func (l *Leader) Advance(now clock.Time) clock.Time {
 	l.Pushes.SetServing(now, l.isServing(now))
 	switch progress := l.Replica.GetMoveProgress(); {
 	case !l.isServing(now):
-		l.recoveryEndTime = clock.Never
-	case l.recoveryEndTime == clock.Never || progress != l.moveProgress:
-		// No other step of a move brings records whose callers this leader has not heard.
-		if l.recoveryEndTime == clock.Never || progress.HasAcquiredSlot {
-			l.recoveryEndTime = now.Add(timing.AttemptRecoveryTime)
-		}
+		l.recoveryEndTimes = nil
+	case l.recoveryEndTimes == nil || progress != l.moveProgress:
+		l.updateRecoveryEndTimes(now)
 		l.moveProgress = progress
 		for _, tracked := range l.attempts.ListAttempts() {
 			l.adoptAttempt(now, tracked)
@@ -114,6 +114,25 @@ func (l *Leader) Advance(now clock.Time) clock.Time {
 		return now // The replica must propose the changes.
 	}
 	return min(l.attempts.GetNextTime(), l.requests.removeExpired(now), l.pacer.Advance(now), l.advanceUncommitted(now))
+}
+
+// updateRecoveryEndTimes starts the recovery of each slot that this leader has begun to serve.
+func (l *Leader) updateRecoveryEndTimes(now clock.Time) {
+	if l.recoveryEndTimes == nil {
+		l.recoveryEndTimes = slices.Repeat([]clock.Time{clock.Never}, topology.SlotCount)
+	}
+	for slot, endTime := range l.recoveryEndTimes {
+		if _, isOwned := l.Replica.FindOwner(slot); isOwned {
+			l.recoveryEndTimes[slot] = min(endTime, now.Add(timing.AttemptRecoveryTime))
+		} else {
+			l.recoveryEndTimes[slot] = clock.Never
+		}
+	}
+}
+
+// isRecovering reports whether a caller of id may have yet to transmit to this leader.
+func (l *Leader) isRecovering(now clock.Time, id *identity.ID) bool {
+	return l.recoveryEndTimes == nil || now < l.recoveryEndTimes[id.GetSlot()]
 }
 
 func (l *Leader) isServing(now clock.Time) bool {

@@ -26,8 +26,6 @@ type MoveProgress struct {
 	Move uint64
 	// OwnedSlotCount is the number of slots that the group serves, and MovingSlotCount of those for which it has steps left.
 	OwnedSlotCount, MovingSlotCount int
-	// HasAcquiredSlot is set while a slot is acquired and not yet settled.
-	HasAcquiredSlot bool
 	// ChangeTime is that of the latest step, or of the replica's start.
 	ChangeTime clock.Time
 }
@@ -126,9 +124,7 @@ func (o *ownership) updateProgress(now clock.Time) {
 		if o.isOwned(slot) {
 			p.OwnedSlotCount++
 		}
-		isAcquired := t.getSlotRecord(slot).getState() == slotAcquired
-		p.HasAcquiredSlot = p.HasAcquiredSlot || isAcquired
-		if _, isMoving := o.findNextMove(slot); isMoving || isAcquired {
+		if _, isMoving := o.findNextMove(slot); isMoving || t.getSlotRecord(slot).getState() == slotAcquired {
 			p.MovingSlotCount++
 		}
 	}

@@ -71,6 +71,8 @@ type Report struct {
 	Time   time.Time
 	// IsUnconfirmed is set if another process may have rung.
 	IsUnconfirmed bool
+	// IsUncertified is set if no present or retired signer has certified Caller.
+	IsUncertified bool
 	// RetryTime is when the screening is repeated in StateReportDeferred.
 	RetryTime clock.Time
 }
