@@ -56,8 +56,9 @@ func (a actor) previewCalls() {
 			a.counts["previewed call"]++
 			return verdict
 		}
+		p.PushDelay, p.PushLossCount = min(p.PushDelay, time.Second), 0 // Few attempts would otherwise reach the preview.
 		a.callPhone(p)
-		a.schedule(p.PushDelay+a.drawLogUniform(100*time.Millisecond, 10*time.Second), func() {
+		a.schedule(p.PushDelay+a.drawLogUniform(500*time.Millisecond, 10*time.Second), func() {
 			if !canAct(p) || a.drawBool(0.5) || p.StartSuspension() != nil {
 				endPreview(p)
 				return
