@@ -130,12 +130,16 @@ func TestFailedCallNamesItsCause(t *testing.T) {
 // recordPortScript keeps the port on which the page gets the SDK's messages.
 const recordPortScript = `self.MessageChannel = class extends MessageChannel { constructor() { super(); self.port = this.port1; } };`
 
-// reportDroppedCallsScript repeats the phone's last status with five dropped calls, which would take 21 real attempts.
-const reportDroppedCallsScript = `{
-	const { event } = JSON.parse(messages.findLast((message) => message.includes('"kind":"status"')));
-	for (const droppedCallCount of [5, 0]) port.onmessage({ data: JSON.stringify({ event: { ...event, status: { ...event.status, droppedCallCount } } }) });
-	true;
-}`
+// injectStatus repeats the phone's last status with the fields of change, and returns the page's text before any later status arrives.
+// It needs recordMessagesScript and recordPortScript.
+func (p page) injectStatus(change object) (text string) {
+	p.tb.Helper()
+	return evaluate[string](p.target, `{
+		const { event } = JSON.parse(messages.findLast((message) => message.includes('"kind":"status"')));
+		port.onmessage({ data: JSON.stringify({ event: { ...event, status: { ...event.status, ...%s } } }) });
+		document.body.innerText;
+	}`, change)
+}
 
 func TestEveryCallerCanBeBlockedAndCausesNoBadge(t *testing.T) {
 	t.Parallel()
@@ -143,7 +147,7 @@ func TestEveryCallerCanBeBlockedAndCausesNoBadge(t *testing.T) {
 	device := n.startBrowser(bobFrequency)
 	device.startScripts = []string{recordMessagesScript, recordPortScript}
 	alice, bob := n.joinPair(device)
-	evaluate[bool](bob.target, reportDroppedCallsScript)
+	bob.injectStatus(object{"droppedCallCount": 5}) // It would take 21 real attempts.
 	bob.waitFor(".badge")
 
 	// A call leaves what the user has typed.
@@ -176,10 +180,20 @@ func TestEveryCallerCanBeBlockedAndCausesNoBadge(t *testing.T) {
 	bob.waitFor(`#acceptWithheld[aria-checked="false"]`)
 	require.Equal(t, "Alice", evaluate[string](bob.target, `document.querySelector(".person bdi").textContent`))
 
-	evaluate[bool](bob.target, reportDroppedCallsScript)
+	bob.injectStatus(object{"droppedCallCount": 5})
 	require.False(t, evaluate[bool](bob.target, `document.querySelector(".badge") !== null`))
 	bob.click("#history")
 	bob.waitForText("possibly from people whom you do not let ring: 5")
+}
+
+func TestRemovedHomeIsExplained(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, networkOptions{})
+	device := n.startBrowser(bobFrequency)
+	device.startScripts = []string{recordMessagesScript, recordPortScript}
+	text := n.join(device, "Bob").injectStatus(object{"state": "reconnecting", "errorCode": "unknown_home"})
+	require.Contains(t, text, "Calls do not ring here")
+	require.Contains(t, text, "no longer has the regional servers")
 }
 
 func writeBackup(t *testing.T, profile *client.Profile) (path string) {

@@ -30,7 +30,7 @@ function getStatusKey({ state, errorCode, cut, isLinkTooSlow }: Status): StringK
   if (errorCode === "upgrade_required") return "statusUpgrade";
   if (cut) return cut === "own_home" ? "statusCutOff" : "statusHomeOnly";
   if (errorCode === "unreachable") return "statusUnreachable";
-  if (errorCode === "superseded" || errorCode === "denied") return "statusOffline";
+  if (errorCode === "superseded" || errorCode === "denied" || errorCode === "unknown_home") return "statusOffline";
   if (state !== "online") return "statusConnecting";
   return isLinkTooSlow ? "statusSlow" : "statusOnline";
 }
@@ -48,6 +48,7 @@ function createWarnings(context: Context): Child[] {
       ),
     ];
   if (errorCode === "denied") return [createWarning(createText("deniedText"), createJoinForm(view))];
+  if (errorCode === "unknown_home") return [createWarning(createText("removedHomeText"))];
   const canNotify = app.notifications !== undefined && "Notification" in window;
   const silenceWarning =
     !app.line.isAudible &&
