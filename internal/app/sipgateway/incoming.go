@@ -161,6 +161,8 @@ type ringer struct {
 	verificationTime    clock.Time
 	isBusy, isDeclined  bool
 	hasRefusedMedia     bool
+	// hasObsoleteContact is set if a softphone does not know its contact, as between its restart and its REGISTER.
+	hasObsoleteContact bool
 	// session is set once a softphone has answered.
 	session *session
 }
@@ -172,7 +174,7 @@ func (r *ringer) ringSoftphones(ctx context.Context) {
 	}
 	probeTicker := time.NewTicker(timing.SIPProbeInterval)
 	defer probeTicker.Stop()
-	for len(r.branches) > 0 && r.session == nil && !r.isDeclined && ctx.Err() == nil && !isClosed(r.call.Done()) {
+	for (len(r.branches) > 0 || r.isAwaitingRegistration()) && r.session == nil && !r.isDeclined && ctx.Err() == nil && !isClosed(r.call.Done()) {
 		r.storeBranches()
 		select {
 		case event := <-r.responses:
@@ -211,6 +213,11 @@ func (r *ringer) ringSoftphones(ctx context.Context) {
 	default:
 		r.endUnansweredCall(ctx, r.call.ReportGone)
 	}
+}
+
+// isAwaitingRegistration is false once the caller can be given a result.
+func (r *ringer) isAwaitingRegistration() bool {
+	return r.hasObsoleteContact && !r.hasRung && !r.isBusy && !r.hasRefusedMedia
 }
 
 func (r *ringer) storeBranches() {
@@ -314,6 +321,7 @@ func (r *ringer) verifyBranches() {
 // retransmission of its INVITE, which makes it ring only if it has lost the transaction in a restart.
 func (r *ringer) handleChange(change softphoneChange) {
 	if change.binding == nil {
+		r.hasObsoleteContact = false // The user dials, and needs the room of this call.
 		r.verifyBranches()
 		return
 	}
@@ -327,7 +335,11 @@ func (r *ringer) handleChange(change softphoneChange) {
 		}
 	}
 	if !slices.ContainsFunc(r.rungBranches, func(b *branch) bool { return b.isRegisteredBy(change) }) {
-		r.addBranch(*change.binding, r.callID)
+		callID := r.callID
+		if r.hasObsoleteContact && !r.hasRung {
+			callID, r.hasObsoleteContact = rand.Text(), false
+		}
+		r.addBranch(*change.binding, callID)
 	}
 }
 
@@ -383,6 +395,7 @@ func (r *ringer) handleResponse(invite *clientInvite, response *sip.Response) {
 	case b.isTargetObsolete(response):
 		r.addBranch(b.softphone, rand.Text()) // With r.callID it would match the transaction that has just failed.
 	default:
+		r.hasObsoleteContact = r.hasObsoleteContact || response.StatusCode == statusNotFound.code
 		r.gateway.config.Logger.Warn("the softphone cannot take the call", "status", response.StatusCode)
 	}
 	delete(r.branches, invite)

@@ -141,13 +141,15 @@ func TestDroppedCallsAreCountedOnce(t *testing.T) {
 	const callCount = 20
 	network := clustertest.Start(t, cluster.Options{})
 	s := startSoftphone(t, network, "udp", localphone.DrawLoopbackAddress(), true)
-	var calls []*client.Call
-	for index := range callCount {
-		options := client.DialOptions{Timeout: shortAttempt.Timeout + time.Duration(index)*50*time.Millisecond}
-		calls = append(calls, dial(t, localphonetest.LogIn(t, network, "Peer", client.Options{DirectMedia: true}), s, options))
-	}
-	for _, call := range calls {
-		requireSwitchedOff(t, call)
+	for _, batchSize := range []int{17, callCount - 17} { // The inbox keeps 16, so the count rises from 1 to 4.
+		var calls []*client.Call
+		for range batchSize {
+			caller := localphonetest.LogIn(t, network, "Peer", client.Options{DirectMedia: true}) // One member's calls would exceed its quota.
+			calls = append(calls, dial(t, caller, s, shortAttempt))
+		}
+		for _, call := range calls {
+			requireSwitchedOff(t, call)
+		}
 	}
 	s.receivesReports = true
 	s.register()
@@ -163,4 +165,27 @@ func TestDroppedCallsAreCountedOnce(t *testing.T) {
 	}
 	require.Equal(t, callCount, reportedCount)
 	require.False(t, s.receivesRequest(time.Second, func(request *sip.Request) bool { return !s.seen[request.String()] }))
+}
+
+func TestRestartedSoftphoneThatRefusesItsOldContactRingsAfterItsRegistration(t *testing.T) {
+	t.Parallel()
+	s, peer := startRegisteredSoftphone(t)
+	call := dial(t, peer, s, client.DialOptions{})
+	s.respond(s.expectInvite(), 404, "")
+	s.expectRequest(sip.ACK)
+	s.log.waitForText(t, "the softphone cannot take the call")
+	s.register(fmt.Sprintf("Contact: <sip:restarted@%s>", s.socket.LocalAddr()))
+	s.respond(s.expectInvite(), 180, "")
+	localphonetest.Receive(t, call.Ringing())
+}
+
+func TestSoftphoneThatRegistersItsContactAgainGetsAPendingReport(t *testing.T) {
+	t.Parallel()
+	s, peer := startRegisteredSoftphone(t)
+	dial(t, peer, s, client.DialOptions{})
+	s.respond(s.expectInvite(), 486, "")
+	s.expectReport(peer) // The softphone exits without a response.
+	s.register("Expires: 0")
+	s.register()
+	require.True(t, s.receivesRequest(sip.Timer_F/2, func(request *sip.Request) bool { return request.Method == sip.MESSAGE }))
 }

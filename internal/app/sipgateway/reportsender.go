@@ -19,10 +19,12 @@ type outbox struct {
 	// sentReport, unless nil, awaits the end of transaction.
 	sentReport  *report
 	transaction *endpoint.ClientTransaction
+	// isClosed is set once the registration has ended.
+	isClosed bool
 }
 
 func (o *outbox) belongsTo(softphone binding) bool {
-	return o.softphone.flow.HasSameSocket(softphone.flow) && isSameURI(o.softphone.contact.Address, softphone.contact.Address)
+	return !o.isClosed && o.softphone.flow.HasSameSocket(softphone.flow) && isSameURI(o.softphone.contact.Address, softphone.contact.Address)
 }
 
 func (o *outbox) queueReports(reports ...*report) {
@@ -153,7 +155,7 @@ func (s *reportSender) updateOutboxes(softphones []binding) {
 		if slices.ContainsFunc(softphones, o.belongsTo) {
 			return false
 		}
-		o.queue = nil
+		o.queue, o.isClosed = nil, true
 		if o.sentReport != nil {
 			o.transaction.StopRetransmissions() // A restarted softphone on that port could show the report twice.
 		}
