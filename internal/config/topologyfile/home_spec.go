@@ -138,6 +138,9 @@ func describeHomeRemoval(region string) string {
 // validateServices checks the TURN servers and push gateways of every home.
 func (s *Spec) validateServices() error {
 	gatewayNames := map[string]string{}
+	if s.Issuer != nil && s.Issuer.Address.IsValid() {
+		gatewayNames[normalizeAddress(s.Issuer.Address.String())] = "the issuer"
+	}
 	for _, region := range s.ListHomes() {
 		home := s.GetHome(region)
 		if err := cmp.Or(s.validateTURNServers(home.TURNServers), s.validatePush(home.Push, GetKeyPrefix(region), gatewayNames)); err != nil {

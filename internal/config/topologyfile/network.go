@@ -113,7 +113,11 @@ func Resolve(spec *Spec, previous *Network) (*Network, error) {
 		}
 	}
 	network.keepConsistentIDs(previous)
-	if err := cmp.Or(network.assignGroupHomes(previous), network.checkSuccession(previous), network.checkUnlistedSets(previous), network.resolveHomes(spec, previous)); err != nil {
+	err := network.assignGroupHomes(previous)
+	if err == nil { // The other steps need the home of every node.
+		err = cmp.Or(network.checkSuccession(previous), network.checkUnlistedSets(previous), network.resolveHomes(spec, previous))
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", spec.Source, err)
 	}
 	return network, nil

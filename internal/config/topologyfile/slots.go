@@ -10,10 +10,7 @@ import (
 
 // assignSlots shares the slots of a home among its lighthouse groups that are not retiring.
 func (n *Network) assignSlots(id topology.Home, finishedMove uint64, previous *Network) error {
-	groups, err := n.listServingGroups(id)
-	if err != nil {
-		return err
-	}
+	groups := n.listServingGroups(id)
 	home, old := n.GetHome(id), previous.GetHome(id)
 	if old.Slots == nil {
 		home.Slots = topology.NewSlotMap(groups)
@@ -37,30 +34,37 @@ func (h *HomeState) MoveSlots(slots topology.SlotMap, version uint64) {
 	h.Slots, h.Move = slots, version
 }
 
-func (n *Network) listServingGroups(id topology.Home) ([]topology.GroupID, error) {
-	isRetiring := map[topology.GroupID]bool{}
-	var groups []topology.GroupID
+func (n *Network) listServingGroups(id topology.Home) (groups []topology.GroupID) {
 	for index := range n.Nodes {
-		node := &n.Nodes[index]
-		if node.Level != topology.Lighthouse || node.Home != id {
-			continue
-		}
-		expected, isKnown := isRetiring[node.Group]
-		if isKnown && node.Spec.Retiring != expected {
-			return nil, fmt.Errorf("group %q: set retiring on all of its lighthouses or on none", node.Spec.Group)
-		}
-		isRetiring[node.Group] = node.Spec.Retiring
-		if !isKnown && !node.Spec.Retiring {
+		if node := &n.Nodes[index]; node.Level == topology.Lighthouse && node.Home == id && !node.Spec.Retiring && !slices.Contains(groups, node.Group) {
 			groups = append(groups, node.Group)
 		}
 	}
-	if len(groups) == 0 && id.IsRegional() {
-		region := n.GetHomeRegion(id)
-		return nil, fmt.Errorf("retiring: at least one lighthouse group of home %q must remain; %s", region, describeHomeRemoval(region))
-	} else if len(groups) == 0 {
-		return nil, errors.New("retiring: at least one lighthouse group must remain")
+	return groups
+}
+
+// validateRetiringLighthouses requires that groups retire as a whole, and that each home keeps one.
+func (s *Spec) validateRetiringLighthouses() error {
+	isRetiring, hasServingGroup := map[string]bool{}, map[string]bool{}
+	for _, router := range s.Routers {
+		if router.Level != topology.Lighthouse {
+			continue
+		}
+		if expected, isKnown := isRetiring[router.Group]; isKnown && router.Retiring != expected {
+			return fmt.Errorf("group %q: set retiring on all of its lighthouses or on none", router.Group)
+		}
+		isRetiring[router.Group], hasServingGroup[router.Home] = router.Retiring, hasServingGroup[router.Home] || !router.Retiring
 	}
-	return groups, nil
+	for _, region := range s.ListHomes() {
+		switch {
+		case hasServingGroup[region]:
+		case region == "":
+			return errors.New("retiring: at least one lighthouse group must remain")
+		default:
+			return fmt.Errorf("retiring: at least one lighthouse group of home %q must remain; %s", region, describeHomeRemoval(region))
+		}
+	}
+	return nil
 }
 
 // checkRemovedGroups refuses to drop a group that may have the only copy of a binding. The authority is

@@ -25,7 +25,10 @@ const (
 
 // Validate checks the spec by itself. [Resolve] also checks it against the previous version.
 func (s *Spec) Validate() error {
-	for _, check := range []func() error{s.validateLimits, s.validateRouters, s.validateGroups, s.validateHomes, s.validateHosts, s.validateServices, s.validateIssuer, s.validateUnlistedSets} {
+	for _, check := range []func() error{
+		s.validateLimits, s.validateRouters, s.validateGroups, s.validateHomes, s.validateRetiringLighthouses, s.validateHosts, s.validateServices,
+		s.validateIssuer, s.validateUnlistedSets,
+	} {
 		if err := check(); err != nil {
 			return fmt.Errorf("%s: %w", s.Source, err)
 		}
