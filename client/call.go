@@ -94,9 +94,8 @@ func (p *Phone) addCall(id phone.CallID, peer Peer) *Call {
 // Dial starts a call attempt that offers description, and returns at once. If ctx ends before the attempt
 // has an outcome, it is cancelled; a connected call does not depend on ctx.
 //
-// It wakes a suspended phone, which then stays awake until the next [Phone.Suspend]. If that phone is on another network than before,
-// Dial first waits for a portal to answer, for at most DialOptions.Timeout. The attempt's timeout starts again when the phone has woken,
-// or has reconnected after the loss of its portals.
+// It wakes a suspended phone, which then stays awake until the next [Phone.Suspend]. The attempt waits for that wake, and its
+// timeout starts again when the phone has woken, or has reconnected after the loss of its portals.
 //
 // Like every method that sends to the peer, it returns ErrRevealsAddress for SDP with an address that is
 // not a TURN server's. See [Phone.GetICEServers].
@@ -113,6 +112,7 @@ func (p *Phone) Dial(ctx context.Context, callee Address, description []byte, op
 		if err != nil {
 			return err
 		}
+		p.repeatRefusedSearch()
 		call = p.addCall(id, Peer{Address: callee})
 		if call.filter = filter; !hotline.IsMessage(description) {
 			call.invitation = &invitation{offer: bytes.Clone(description), isWithheld: options.WithholdCallerID}

@@ -53,14 +53,13 @@ func TestDialOfASuspendedPhoneEndsWithTheCauseOfAFailedWake(t *testing.T) {
 
 	f.callee.ReportNetworkChange()
 	f.link.setFilter(dropAll)
-	_, err := f.callee.Dial(ctx, f.caller.GetAddress(), nil, shortTimeout)
-	require.ErrorIs(t, err, context.DeadlineExceeded)
+	requireResult(t, dial(t, f.callee, f.caller, shortTimeout), client.OutcomeTimedOut, client.ReasonTimeout)
 	f.link.filter.Store(nil)
 	require.NoError(t, f.callee.Suspend(ctx, subscription))
 
 	require.NoError(t, addDevice(t, f.callee).Login(ctx))
 	requireResult(t, dial(t, f.callee, f.caller, client.DialOptions{}), client.OutcomeTimedOut, client.ReasonSuperseded)
-	_, err = f.callee.Dial(ctx, f.caller.GetAddress(), nil, client.DialOptions{})
+	_, err := f.callee.Dial(ctx, f.caller.GetAddress(), nil, client.DialOptions{})
 	require.ErrorIs(t, err, client.ErrNotOnline)
 	require.Empty(t, f.caller.Incoming())
 }

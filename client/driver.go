@@ -16,7 +16,7 @@ func (d driver) Connect() {
 	p := d.phone
 	if p.sockets == nil {
 		p.replaceSockets()
-	} else if p.cancelSearch != nil && p.searchDelay == 0 && p.failedRouteCount == 0 && p.lifecycle.IsAsleep() {
+	} else if p.cancelSearch != nil && p.searchDelay == 0 && p.failedRouteCount == 0 && p.lifecycle.IsWakeWithoutRegion() {
 		return // A repeated push must not close the WebSockets that the wake is opening.
 	}
 	p.failedRouteCount, p.searchDelay, p.searchError = 0, 0, nil
@@ -42,7 +42,13 @@ func (d driver) SaveState(saved lifecycle.SavedState) {
 	d.phone.store.saveLifecycle(saved, d.phone.searchResult, d.phone.media.getSavedCredential(clock.Now()))
 }
 
-func (d driver) FlushState() error { return d.phone.store.flushState() }
+func (d driver) FlushState(handleResult func(clock.Time, error)) {
+	p := d.phone
+	p.goroutines.Go(func() {
+		err := p.store.flushState()
+		_ = p.runStep(func(now clock.Time) error { handleResult(now, err); return nil }) // A closed phone has failed its operations.
+	})
+}
 
 func (d driver) IsRenewing() bool {
 	return d.phone.isRenewalPending(clock.Now()) || d.phone.isListedCheckPending()
@@ -73,7 +79,7 @@ func (p *Phone) runLifecycleOperation(ctx context.Context, start func(clock.Time
 		})
 		err = <-result
 	}
-	_ = p.store.flushState() // The saver logs and repeats a failed write.
+	_ = p.store.waitForState(ctx) // The saver logs and repeats a failed write.
 	return err
 }
 

@@ -119,7 +119,7 @@ func (p *Phone) SetOperatorState(ctx context.Context, address Address, state Ope
 		return nil
 	})
 	if err == nil {
-		err = p.store.flushState()
+		err = p.store.waitForState(ctx)
 	}
 	for err == nil {
 		p.mutex.Lock()

@@ -167,6 +167,7 @@ func newPhone(store *store, certificate identity.Certificate, options Options, e
 		ReadWallClock:       time.Now,
 		DeferRinging:        options.DeferRinging,
 		DriverSelectsRegion: true,
+		IsSearchRefused:     p.isSearchRefused,
 		FetchDirectory:      enrollment == nil || enrollment.Code != nil,
 		NeedsDirectoryKey:   func() bool { return p.isRouteProvisional },
 		Enrollment:          enrollment,

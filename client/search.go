@@ -182,6 +182,16 @@ func (p *Phone) useRoute(now clock.Time, reply transport.Reply) {
 	p.describeRoute()
 }
 
+func (p *Phone) isSearchRefused() bool { return errors.Is(p.searchError, ErrRegionIsolated) }
+
+// repeatRefusedSearch ends the pause after a refused search, so that a new attempt does not fail for a cut that has been repaired since.
+func (p *Phone) repeatRefusedSearch() {
+	if p.isSearchRefused() && p.cancelSearch != nil && p.searchDelay > 0 {
+		p.searchDelay = 0
+		p.startSearch(false)
+	}
+}
+
 func (p *Phone) retrySearch(cause error) {
 	// A search without any reply does not show that the route has failed, unless that search skipped UDP.
 	p.failedRouteCount++

@@ -36,8 +36,8 @@ type Status struct {
 	State State
 	// Err is ErrSuperseded, ErrDenied, ErrUnknownRegion, ErrProfileChanged or ErrClosed if that ended the
 	// login. While the phone keeps trying, it is ErrUnreachable if no portal serves it, ErrUpgradeRequired
-	// if portals refuse this version, and ErrOverloaded after the refusal of its wake for a call. Otherwise it is nil.
-	// ErrRegionIsolated and ErrDeviceIDLost name a more exact cause.
+	// if portals refuse this version, ErrOverloaded after the refusal of its wake for a call, and ErrUnknownHome while the network
+	// lacks its regional home. Otherwise it is nil. ErrRegionIsolated and ErrDeviceIDLost name a more exact cause.
 	Err error
 	// Region is the name of the region whose portals the phone uses. It is empty until one answers.
 	Region string
@@ -125,7 +125,10 @@ func (p *Phone) deriveStatus() Status {
 	status.IsLinkTooSlow, status.MembershipExpiry = p.core.IsLinkTooSlow(), p.renewal.expiryWarning
 	status.IsWakeDelayed = p.core.IsWakeDelayed()
 	status.IsSubscriptionPending, status.IsSubscriptionGone = p.core.IsSubscriptionPending(), p.core.IsSubscriptionGone()
-	status.Err, status.Cut = p.searchError, p.deriveCut(errors.Is(p.searchError, ErrRegionIsolated))
+	status.Err, status.Cut = p.searchError, p.deriveCut(p.isSearchRefused())
+	if status.Err == nil && p.core.IsHomeRemoved() && p.sockets != nil && !p.core.IsDownloading() {
+		status.Err = ErrUnknownHome
+	}
 	if status.Err == nil && p.core.NeedsUpgrade() {
 		status.Err = ErrUpgradeRequired
 	}

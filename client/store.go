@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -120,6 +121,26 @@ func (s *store) saveState() {
 
 // flushState waits for the scheduled writes, and returns the error of the state's. It does not need Phone.mutex.
 func (s *store) flushState() error { return s.saver.flush()[stateFileName] }
+
+// stalledWriteTimeout is how long waitForState outlasts its context. A working storage needs far less.
+const stalledWriteTimeout = time.Second
+
+// waitForState is flushState, but abandons a stalled write stalledWriteTimeout after the end of ctx. The write continues, and close waits for it.
+func (s *store) waitForState(ctx context.Context) error {
+	result := make(chan error, 1)
+	go func() { result <- s.flushState() }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(stalledWriteTimeout):
+		return fmt.Errorf("save the phone's state: %w", ctx.Err())
+	}
+}
 
 // maxRecordAge exceeds every handle epoch, and keeps a wrong wall clock from causing an overflow.
 const maxRecordAge = 10 * 365 * 24 * time.Hour

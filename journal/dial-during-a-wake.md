@@ -22,4 +22,4 @@ the wake does not commit in 11 s. No peer knows of it, so ending it sends nothin
 Its age must not start at the user's action: the first transmission would then state the duration of the wake, which depends on the caller's distance. The
 callee derives its timeout from that age, so the caller's timeout starts again too. An attempt can therefore last its timeout plus the wake.
 
-`Dial` still blocks in one case: after a change of network the SDK must find a region before the core can start its wake.
+After a change of network the core starts its wake without a region, and sends nothing until the SDK has found one. [`Dial` first blocked there](bugs/dial-blocks-without-a-call.md).

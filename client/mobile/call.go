@@ -53,7 +53,7 @@ func (p *Phone) newCall(call *client.Call) *Call {
 	return &Call{phone: p, call: call, number: lastCallNumber.Add(1), offerResolved: make(chan struct{}, 1)}
 }
 
-// Dial starts an attempt that offers a session description, and returns at once, or after the wake of a suspended phone. Its outcome is
+// Dial starts an attempt that offers a session description, and returns at once, also while a suspended phone wakes. Its outcome is
 // OutcomeTimedOut after timeoutMillis, of which zero means the maximum of two minutes.
 func (p *Phone) Dial(address, offer string, withholdCallerID bool, timeoutMillis int32) (*Call, error) {
 	callee, err := parseAddress(address)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/client/contacts"
@@ -50,7 +51,10 @@ type session struct {
 	// pendingCount is the number of those commands. isInputPaused is set during a login, logout or suspension.
 	pendingCount  int
 	isInputPaused bool
+	// hasOwnTimeout is set if that is a logout or suspension.
+	hasOwnTimeout bool
 	isQuitting    bool
+	queue         inputQueue
 }
 
 type result struct {
@@ -77,20 +81,22 @@ func Run(ctx context.Context, config Config, input LineReader) error {
 			break // The phone has closed itself.
 		}
 		s.reportCalls()
-		// Commands wait for a login, so that a script need not, but not for a network that is down, or for a delay that a command ends.
-		readyLines := lines
-		isNetworkDown := s.status.Cut == client.CutFromOwnHome || errors.Is(s.status.Err, client.ErrUnreachable) || errors.Is(s.status.Err, client.ErrUpgradeRequired)
-		if s.isInputPaused && !isNetworkDown && !s.status.IsWakeDelayed {
-			readyLines = nil
-		}
-		select {
-		case line, isOpen := <-readyLines:
-			if !isOpen || line.err != nil && !errors.Is(line.err, errTerminalLineTooLong) {
-				s.isQuitting, exitErr = true, line.err
+		if line, isReady := s.takeLine(); isReady {
+			if line.isLast() {
+				s.isQuitting, exitErr = true, line.getExitError()
 			} else {
-				s.reportCalls()
 				s.runLine(ctx, line.text, line.err)
 			}
+			continue
+		}
+		select {
+		case line, isOpen := <-s.queue.selectSource(lines):
+			if !isOpen {
+				lines, line.err = nil, io.EOF
+			}
+			s.queueLine(line)
+		case <-s.getExitTimer():
+			s.isInputPaused = false
 		case result := <-s.results:
 			s.finishCommand(result)
 		case call, isOpen := <-s.Phone.Incoming():
@@ -204,6 +210,7 @@ func (s *session) startLogin(ctx context.Context, request *request, takeover boo
 
 func (s *session) runWithPausedInput(request *request, operation func() error) error {
 	err := s.runInBackground(request, operation)
-	s.isInputPaused = errors.Is(err, errPending)
+	s.isInputPaused, s.queue.exitDeadline = errors.Is(err, errPending), time.Time{}
+	s.hasOwnTimeout = request != nil && (request.Command == "logout" || request.Command == "suspend")
 	return err
 }

@@ -121,6 +121,8 @@ func newStatusEvent(status client.Status) *event {
 		report.Reason = "unreachable"
 	case errors.Is(status.Err, client.ErrUnknownRegion):
 		report.Reason = "unknown_region"
+	case errors.Is(status.Err, client.ErrUnknownHome):
+		report.Reason = "unknown_home"
 	}
 	return report
 }

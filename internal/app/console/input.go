@@ -44,7 +44,6 @@ type Terminal struct {
 	*term.Terminal
 	descriptor int
 	savedState *term.State
-	interrupt  func()
 	// isTruncated is set once the current line has lost a key.
 	isTruncated bool
 }
@@ -64,7 +63,7 @@ func OpenTerminal(input *os.File, output io.Writer, interrupt func()) (*Terminal
 	if width, height, err := term.GetSize(descriptor); err == nil && width > 0 {
 		_ = terminal.SetSize(width, height) // It fails only if the output does.
 	}
-	t := &Terminal{Terminal: terminal, descriptor: descriptor, savedState: savedState, interrupt: interrupt}
+	t := &Terminal{Terminal: terminal, descriptor: descriptor, savedState: savedState}
 	terminal.AutoCompleteCallback, terminal.History = t.handleKey, untruncatedHistory{terminal.History, t}
 	return t, nil
 }
@@ -102,7 +101,6 @@ func (t *Terminal) ReadLine() (string, error) {
 	line, err := t.Terminal.ReadLine()
 	switch {
 	case errors.Is(err, io.EOF):
-		t.interrupt()
 	case t.mayBeTruncated(line):
 		err = errTerminalLineTooLong
 	case errors.Is(err, term.ErrPasteIndicator):
@@ -128,6 +126,16 @@ func IsTerminal(stream any) bool {
 type line struct {
 	text string
 	err  error
+}
+
+// isLast reports whether the input has ended or failed.
+func (l line) isLast() bool { return l.err != nil && !errors.Is(l.err, errTerminalLineTooLong) }
+
+func (l line) getExitError() error {
+	if errors.Is(l.err, io.EOF) {
+		return nil
+	}
+	return l.err
 }
 
 // readLines closes its channel at the end of the input. Nothing can interrupt a read of standard input,

@@ -42,17 +42,24 @@ type request struct {
 	handleSuccess func()
 }
 
+// parseLine returns a nil request for an empty line.
+func (s *session) parseLine(line string) (*request, error) {
+	switch trimmed := strings.TrimSpace(strings.TrimPrefix(line, "\ufeff")); {
+	case trimmed == "":
+		return nil, nil
+	case s.IsJSON:
+		return parseJSON(trimmed)
+	default:
+		return parseText(trimmed)
+	}
+}
+
 // runLine refuses the command with lineErr, if that is not nil.
 func (s *session) runLine(ctx context.Context, line string, lineErr error) {
-	parse := parseText
-	if s.IsJSON {
-		parse = parseJSON
-	}
-	trimmed := strings.TrimSpace(strings.TrimPrefix(line, "\ufeff"))
-	if trimmed == "" {
+	request, err := s.parseLine(line)
+	if request == nil {
 		return
 	}
-	request, err := parse(trimmed)
 	if lineErr != nil {
 		err = lineErr
 	} else if len(line) > maxLineSize {

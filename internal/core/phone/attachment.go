@@ -34,8 +34,8 @@ type portalConnections struct {
 	reportedLost attachmentSet
 	schedule     keepaliveSchedule
 	region       topology.GroupID
-	// unreachableSpines is the latest access.PortalStatus.UnreachableSpines.
-	unreachableSpines topology.GroupSet
+	// unreachableSpines holds the latest access.PortalStatus.UnreachableSpines of each attachment, unless that is isolated.
+	unreachableSpines [2]topology.GroupSet
 	// mappingTimer refreshes the NAT mappings, if that is due before keepaliveTimer.
 	keepaliveTimer, mappingTimer clock.Time
 	mapping                      mappingSearch
@@ -159,7 +159,7 @@ func (v *portalConnections) start(now clock.Time, region topology.GroupID) {
 	for index := range v.attachments {
 		v.attachments[index].portal, v.attachments[index].timer = nil, now
 	}
-	v.phone.registration.spineGroup, v.unreachableSpines = 0, 0
+	v.phone.registration.spineGroup = 0
 	v.region, v.phone.registration.requestTimer, v.throttle, v.phone.registration.login.deferralEnd = region, clock.Never, 0, 0
 	v.schedule, v.proofTimer = keepaliveSchedule{}, 0
 	v.scheduleKeepalives(now, timing.KeepaliveInterval)
@@ -187,6 +187,7 @@ func (v *portalConnections) closeAttachment(index int) {
 	}
 	a.sender.Clear(&v.phone.host.pool)
 	v.reportedLost &^= 1 << index
+	v.unreachableSpines[index] = 0
 	if index == 0 {
 		v.mapping.restartTest(clock.Never)
 	}

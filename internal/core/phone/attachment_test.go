@@ -150,7 +150,7 @@ func TestTrackedAttachmentsAreExactlyTheOpenOnes(t *testing.T) {
 func TestIdlePhoneIsSmall(t *testing.T) {
 	f, _ := newRegisteredFixture(t)
 	// A simulator keeps its phones in one slice, so 4 million of this size take 6.7 GB.
-	require.LessOrEqual(t, int(unsafe.Sizeof(f.phone)), 1672)
+	require.LessOrEqual(t, int(unsafe.Sizeof(f.phone)), 1680)
 	require.Nil(t, f.phone.registration.request)
 
 	// The two keepalives allocate nothing beyond the ciphers of access.Session.

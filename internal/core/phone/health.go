@@ -46,7 +46,8 @@ func (v *portalConnections) applyPortalStatus(now clock.Time, index int, portalS
 		a.isolationTime = now
 	}
 	wasIsolated, group := a.isIsolated, g.binding.spineGroup
-	a.isIsolated = portalStatus.Isolated
+	wasGroupUnreachable := v.unreachableSpines[index].Contains(group)
+	a.isIsolated, v.unreachableSpines[index] = portalStatus.Isolated, 0
 	switch other := &v.attachments[1-index]; {
 	case a.isIsolated:
 	case wasAwaitingRepair || wasInCutRegion && !v.isInCutRegion():
@@ -61,7 +62,7 @@ func (v *portalConnections) applyPortalStatus(now clock.Time, index int, portalS
 			g.resumeAfterRepair(now)
 		}
 	case wasIsolated && !other.isIsolated && other.isolationTime == a.isolationTime: // The other portal has told of the same repair.
-	case wasIsolated || v.unreachableSpines.Contains(group) && !portalStatus.UnreachableSpines.Contains(group):
+	case wasIsolated || wasGroupUnreachable && !portalStatus.UnreachableSpines.Contains(group):
 		v.phone.calls.expediteTransmissions(now)
 		if r := g.request; wasIsolated && r != nil && g.isRoaming() && !r.isRefused && !r.isPaused {
 			r.timer = min(r.timer, now) // The phone misses calls for the rest of its backoff.
@@ -71,7 +72,7 @@ func (v *portalConnections) applyPortalStatus(now clock.Time, index int, portalS
 	switch confirmationTime := a.isolationTime.Add(timing.IsolationTimeout); {
 	case !a.isIsolated:
 		v.endOutage()
-		v.unreachableSpines = portalStatus.UnreachableSpines
+		v.unreachableSpines[index] = portalStatus.UnreachableSpines
 		if g.spineGroup != 0 && v.shouldLeaveSpineGroup(g.spineGroup) {
 			g.spineGroup = 0
 			g.restartRequest(now)

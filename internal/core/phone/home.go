@@ -59,13 +59,18 @@ func (v *portalConnections) getPreferredSpines() []topology.GroupKey {
 	return regional
 }
 
+// isSpineGroupUnreachable asks both portals. They learn of a change at different times, so the latest status alone would alternate meanwhile.
+func (v *portalConnections) isSpineGroupUnreachable(group topology.GroupID) bool {
+	return (v.unreachableSpines[0] | v.unreachableSpines[1]).Contains(group)
+}
+
 func (v *portalConnections) reachesAnySpine(spines []topology.GroupKey) bool {
-	return slices.ContainsFunc(spines, func(spine topology.GroupKey) bool { return !v.unreachableSpines.Contains(spine.ID) })
+	return slices.ContainsFunc(spines, func(spine topology.GroupKey) bool { return !v.isSpineGroupUnreachable(spine.ID) })
 }
 
 // shouldAvoidSpineGroup reports whether the region does not reach group, but reaches another.
 func (v *portalConnections) shouldAvoidSpineGroup(group topology.GroupID) bool {
-	return v.unreachableSpines.Contains(group) && v.reachesAnySpine(v.getPreferredSpines())
+	return v.isSpineGroupUnreachable(group) && v.reachesAnySpine(v.getPreferredSpines())
 }
 
 // shouldLeaveSpineGroup also holds for a global group, once the phone's home region has a spine again.
@@ -100,7 +105,21 @@ func (p *Phone) IsHomeReachable(home topology.Home) bool {
 }
 
 // IsCutOffFrom reports whether the portals have told that a cut separates the phone from the members of home.
-func (p *Phone) IsCutOffFrom(home topology.Home) bool { return p.visit.isCutOffFrom(home) }
+func (p *Phone) IsCutOffFrom(home topology.Home) bool {
+	// A phone without an attachment gets no portal status.
+	isSearchRefused := p.host.config.IsSearchRefused
+	return p.visit.isCutOffFrom(home) || isSearchRefused != nil && p.visit.getEstablished() == 0 && isSearchRefused()
+}
+
+// IsHomeRemoved reports whether the network's directory no longer lists the phone's home.
+func (p *Phone) IsHomeRemoved() bool {
+	directory := p.host.config.Directory
+	if !p.GetHome().IsRegional() || isBootstrap(directory) {
+		return false
+	}
+	_, isListed := directory.GetHome(p.GetHome())
+	return !isListed
+}
 
 // applyUnreachableHomes adopts that part of a portal's status. resumeAfterRepair handles the end of the region's own cut.
 func (v *portalConnections) applyUnreachableHomes(now clock.Time, homes topology.HomeSet) {
@@ -134,11 +153,11 @@ func (v *portalConnections) pollHome(now clock.Time) {
 // getCutTimer returns when an attempt ends because the portals have told that a party's home is cut off.
 func (c *call) getCutTimer() clock.Time {
 	v := &c.phone.visit
-	if c.state != stateInviting || !v.isCutOffFrom(c.peer.Home) || c.isInviteAdmitted() {
+	if c.state != stateInviting || !c.phone.IsCutOffFrom(c.peer.Home) || c.isInviteAdmitted() {
 		return clock.Never
 	}
 	// Portals announce no repair of another region's home, so that portal status must be from after the attempt's start.
-	if !v.isCutOffFrom(c.phone.GetHome()) && v.getReceiveTime() <= c.invite.startTime {
+	if !c.phone.IsCutOffFrom(c.phone.GetHome()) && v.getReceiveTime() <= c.invite.startTime {
 		return clock.Never
 	}
 	return c.invite.startTime.Add(max(timing.CutAttemptTimeout, 2*v.estimate.getPathTimeout()))

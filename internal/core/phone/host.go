@@ -57,6 +57,8 @@ type HostConfig struct {
 	// DriverSelectsRegion leaves the reaction to EventUnreachable to the driver. Otherwise a phone moves to a
 	// random other region after timing.IsolationTimeout.
 	DriverSelectsRegion bool
+	// IsSearchRefused, if set, reports whether the portals have answered that driver's latest search only with refusals.
+	IsSearchRefused func() bool
 	// FetchDirectory makes a phone download the directory when a portal announces a newer one.
 	FetchDirectory bool
 	// NeedsDirectoryKey, if set, reports that the phone must not register before EventDirectoryKey has shown it the portals of its region.

@@ -26,7 +26,7 @@ type renewal struct {
 // StartRenewal requests the successor of Config.Certificate, and replaces any earlier request. EventCertified reports a success.
 func (p *Phone) StartRenewal(now clock.Time) error {
 	v := &p.visit
-	spines := slices.DeleteFunc(slices.Clone(p.directory.Spines), func(spine topology.GroupKey) bool { return v.unreachableSpines.Contains(spine.ID) })
+	spines := slices.DeleteFunc(slices.Clone(p.directory.Spines), func(spine topology.GroupKey) bool { return v.isSpineGroupUnreachable(spine.ID) })
 	if p.GetState() != StateRegistered || p.registration.binding.attachments == 0 || len(spines) == 0 {
 		return ErrNotRegistered
 	}

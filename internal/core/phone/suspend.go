@@ -133,6 +133,13 @@ func (g *registration) handleSuspensionReply(now clock.Time, reply *signaling.De
 	}
 }
 
+// AbandonSuspension ends a suspension that is in progress, so that Call succeeds at once. The phone keeps its portals.
+func (p *Phone) AbandonSuspension(now clock.Time) {
+	if p.registration.state == StateSuspending {
+		p.registration.abandonSuspension(now)
+	}
+}
+
 // abandonSuspension registers again, because the lighthouses may treat the present version as suspended.
 func (g *registration) abandonSuspension(now clock.Time) {
 	g.state = StateLoggingIn

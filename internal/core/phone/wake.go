@@ -44,10 +44,26 @@ func (p *Phone) WakeToCall(now clock.Time, region topology.GroupID, record []byt
 	return err
 }
 
+// WakeWithoutRegion is WakeToCall for a driver that still looks for a region. The phone holds its attempts, and sends nothing until
+// ChangeNetwork or Login.
+func (p *Phone) WakeWithoutRegion(now clock.Time, record []byte, recordAge time.Duration) error {
+	err := p.restoreTenure(now, 0, record, recordAge)
+	if err == nil {
+		p.registration.login.isForCall = true
+		p.LeaveNetwork()
+	}
+	return err
+}
+
 func (p *Phone) startWake(now clock.Time, region topology.GroupID, record []byte, recordAge time.Duration) error {
 	if len(getPortals(p.host.config.Directory, region)) == 0 {
 		return ErrUnknownRegion
 	}
+	return p.restoreTenure(now, region, record, recordAge)
+}
+
+// restoreTenure starts the login that continues record.
+func (p *Phone) restoreTenure(now clock.Time, region topology.GroupID, record []byte, recordAge time.Duration) error {
 	saved, err := p.loadRecord(record)
 	if err != nil {
 		return err

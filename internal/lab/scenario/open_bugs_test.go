@@ -40,18 +40,16 @@ func TestEndOfASubscriptionOutlastsARestartOfTheGroup(t *testing.T) {
 // The SDK's Dial calls Wake, and waits until the core accepts the call.
 func TestCallStartsDuringAPendingSuspension(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "the call waits for a search for a region", func(t *testing.T) {
-		network, alice, bob := startApplication(t, 0)
-		bob.SearchDelay = time.Minute // The portals refuse a search while all lighthouses are down.
-		applyToAll(network.GetLevel(topology.Lighthouse), (*simnet.Router).Crash)
-		suspension := bob.Suspend(time.Minute)
-		defer suspension.Cancel(nil)
-		network.Run(time.Second)
-		bob.Wake()
-		network.Run(time.Second)
-		call, err := bob.Phone.StartCall(alice.Identity, simnet.CallOptions{})
-		require.NoError(t, err, "the call waits for a search for a region")
-		network.WaitUntil(call.HasOutcome)
-		requireOutcome(t, call, phone.OutcomeBusy, phone.ReasonUnavailable)
-	})
+	network, alice, bob := startApplication(t, 0)
+	bob.SearchDelay = time.Minute // The portals refuse a search while all lighthouses are down.
+	applyToAll(network.GetLevel(topology.Lighthouse), (*simnet.Router).Crash)
+	suspension := bob.Suspend(time.Minute)
+	defer suspension.Cancel(nil)
+	network.Run(time.Second)
+	bob.Wake()
+	network.Run(time.Second)
+	call, err := bob.Phone.StartCall(alice.Identity, simnet.CallOptions{})
+	require.NoError(t, err, "the call waits for a search for a region")
+	network.WaitUntil(call.HasOutcome)
+	requireOutcome(t, call, phone.OutcomeBusy, phone.ReasonUnavailable)
 }

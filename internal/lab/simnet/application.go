@@ -228,7 +228,9 @@ func (s *applicationProcess) SaveState(state lifecycle.SavedState) {
 	s.saved = state
 }
 
-func (*applicationProcess) FlushState() error { return nil }
+func (s *applicationProcess) FlushState(handleResult func(clock.Time, error)) {
+	handleResult(s.Phone.readClock(), nil)
+}
 
 func (s *applicationProcess) IsRenewing() bool { return s.Application.IsRenewing }
 

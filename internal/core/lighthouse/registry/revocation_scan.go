@@ -5,9 +5,13 @@ import (
 	"github.com/vanterra/mist/internal/protocol/identity/revocation"
 )
 
+// maxScannedRowCount bounds the rows of one step of a revocationScan, of which only chunkRowCount may be bindings. Any other row costs
+// just the read of its kind, and a revocation list can have millions.
+const maxScannedRowCount = 64 * chunkRowCount
+
 type revocationHash = [revocation.HashSize]byte
 
-// revocationScan finds the bindings of newly revoked members. A revocation holds only a hash of the identity, so the scan hashes every row.
+// revocationScan finds the bindings of newly revoked members. A revocation holds only a hash of the identity, so the scan hashes every binding.
 type revocationScan struct {
 	// current holds the revocations of the pass in progress, and added those of the next.
 	current, added map[revocationHash]bool
@@ -40,8 +44,13 @@ func (r *Replica) scanForRevokedPhones(now clock.Time) clock.Time {
 		return scan.chunkTime
 	}
 	scan.chunkTime = now.Add(scanInterval)
-	for range min(int(scan.unreadCount), chunkRowCount, MaxDisplacements-len(r.displacements)) {
+	endIndex := scan.unreadCount - min(scan.unreadCount, maxScannedRowCount)
+	for bindingBudget := min(chunkRowCount, MaxDisplacements-len(r.displacements)); bindingBudget > 0 && scan.unreadCount > endIndex; {
 		scan.unreadCount--
+		if !t.getRow(scan.unreadCount).isBinding() {
+			continue
+		}
+		bindingBudget--
 		id, binding := *t.getRow(scan.unreadCount).getID(), t.getBinding(scan.unreadCount)
 		if binding.Route.SpineGroup == 0 || binding.Presence == PresenceSuspended || r.HasMoved(&id) {
 			continue

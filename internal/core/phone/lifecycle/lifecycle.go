@@ -24,7 +24,7 @@ var (
 // State is the registration as the application sees it.
 type State uint8
 
-// The states. The driver is connected in all but StateOffline and StateSuspended.
+// The states. The driver is connected in all but StateOffline, StateSuspended and the end of StateSuspending.
 const (
 	StateOffline State = iota
 	StateLoggingIn
@@ -54,8 +54,9 @@ type Driver interface {
 	AbortStreams()
 	// SaveState starts to save state, for the New of the next process.
 	SaveState(state SavedState)
-	// FlushState waits until the latest state is saved.
-	FlushState() error
+	// FlushState calls handleResult once the latest state is saved or its write has failed. It must not wait for that. The driver
+	// calls handleResult before it returns, or in a step of its own.
+	FlushState(handleResult func(now clock.Time, err error))
 	// IsRenewing reports whether work that a suspension would end is due or in progress: a renewal of the membership, or the search for better portals.
 	IsRenewing() bool
 	// IsReportPending reports whether an operator's hotline lacks its present state.
@@ -96,6 +97,8 @@ type Lifecycle struct {
 	login      login
 	// saved is the current state, and written the latest argument of Driver.SaveState.
 	saved, written SavedState
+	// pendingRecord is set while the phone has suspended, and StateSuspending continues until this record is saved.
+	pendingRecord *Record
 }
 
 // New returns the lifecycle of an offline phone, whose configuration has the versions of saved.
@@ -137,10 +140,10 @@ func (l *Lifecycle) HandleEvent(now clock.Time, event *phone.Event) {
 
 // Reconcile follows the state of the phone, advances the operations, and saves what has changed.
 func (l *Lifecycle) Reconcile(now clock.Time) {
-	if l.core.GetState() != phone.StateSuspending {
+	if l.core.GetState() != phone.StateSuspending && l.pendingRecord == nil {
 		l.handleSuspensionAbandoned(now, phone.ErrCallInProgress)
 	}
-	switch isCallable := l.core.IsCallable(); {
+	switch isCallable := l.core.IsCallable() && !l.core.IsHomeRemoved(); {
 	case l.state == StateOnline && !isCallable:
 		l.state = StateReconnecting
 	case l.state == StateReconnecting && isCallable && !l.core.IsRegistering():
@@ -179,6 +182,9 @@ func (l *Lifecycle) Stop(now clock.Time, cause error) {
 // setState fails the operations that cannot complete from state.
 func (l *Lifecycle) setState(now clock.Time, state State, cause error) {
 	l.state, l.cause = state, cause
+	if state != StateSuspending {
+		l.pendingRecord = nil
+	}
 	for _, operation := range l.listOperations() {
 		if err := operation.getErrorInState(state); err != nil {
 			if cause != nil {

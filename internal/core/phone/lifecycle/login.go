@@ -13,7 +13,9 @@ import (
 type login struct {
 	// needsRegion is set until UseRegion has started it in the phone.
 	needsRegion bool
-	origin      loginCause
+	// hasWoken is set if Wake has started it in the phone without a region, until UseRegion.
+	hasWoken bool
+	origin   loginCause
 	// previousCause is the error that ended the previous tenure while needsRegion was set.
 	previousCause error
 }
@@ -69,11 +71,23 @@ func (l *Lifecycle) Resume(now clock.Time, handleResult ResultHandler) *Operatio
 	return operation
 }
 
-// Wake starts the login of a suspended or suspending phone, for an outgoing call. It reports whether a wake is in progress.
+// Wake starts the login of a suspended or suspending phone, for an outgoing call. It reports whether a wake is in progress. The
+// phone then holds an attempt, also while the driver looks for a region.
 func (l *Lifecycle) Wake(now clock.Time) bool {
-	if l.state == StateSuspending || l.canWake() {
+	switch {
+	case l.state == StateSuspending && l.core.GetState() == phone.StateSuspending: // The phone still has its portals.
+		l.finishOperations(now, ErrSuspendAbandoned, kindSuspend)
+		l.login = login{origin: originSuspended}
+		l.setState(now, StateLoggingIn, nil)
+	case l.state == StateSuspending || l.canWake():
 		l.finishOperations(now, ErrSuspendAbandoned, kindSuspend)
 		l.startLogin(now)
+	}
+	if l.IsWaking() {
+		l.core.AbandonSuspension(now)
+	}
+	if record := l.saved.Record; l.IsWaking() && l.login.needsRegion && l.IsAsleep() && !l.hasOperation(kindLogin) {
+		l.login.hasWoken = l.core.WakeWithoutRegion(now, record.Data, now.Sub(record.Time)) == nil
 	}
 	l.core.RetryWake(now)
 	return l.IsWaking()
@@ -107,6 +121,11 @@ func (l *Lifecycle) awaitRegion(now clock.Time, state State) {
 	l.setState(now, state, nil)
 }
 
+// IsWakeWithoutRegion reports whether a suspended or killed phone has yet to get the region of its wake.
+func (l *Lifecycle) IsWakeWithoutRegion() bool {
+	return l.IsAsleep() || l.login.hasWoken && l.login.needsRegion
+}
+
 // NeedsRegion reports whether a login or logout waits for UseRegion.
 func (l *Lifecycle) NeedsRegion() bool { return l.login.needsRegion }
 
@@ -114,6 +133,12 @@ func (l *Lifecycle) NeedsRegion() bool { return l.login.needsRegion }
 // damaged, the phone starts a new tenure instead of waking.
 func (l *Lifecycle) UseRegion(now clock.Time, region topology.GroupID) error {
 	record, takeover := l.saved.Record, l.hasOperation(kindLogin)
+	if l.login.hasWoken && l.core.GetState() == phone.StateLoggingIn && !l.hasOperation(kindLogin, kindResume) {
+		// A Login would give the wake the priority of a callee's.
+		err := l.core.ChangeNetwork(now, region)
+		l.login.needsRegion, l.login.hasWoken = err != nil, err != nil
+		return err
+	}
 	wake := l.core.WakeToCall // It sends nothing yet, so a takeover or logout can still replace its request.
 	if l.state == StateLoggingIn && !takeover && l.hasOperation(kindResume) {
 		wake = l.core.Wake
@@ -124,7 +149,7 @@ func (l *Lifecycle) UseRegion(now clock.Time, region topology.GroupID) error {
 			return err
 		}
 	}
-	l.login.needsRegion = false
+	l.login.needsRegion, l.login.hasWoken = false, false
 	if l.state == StateLoggingOut {
 		return l.core.Logout(now)
 	}

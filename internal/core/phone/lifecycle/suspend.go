@@ -53,6 +53,9 @@ func (l *Lifecycle) startSubscriber(now clock.Time, operation *Operation, subscr
 }
 
 func (l *Lifecycle) advanceSubscribers(now clock.Time) {
+	if l.pendingRecord != nil {
+		return
+	}
 	for _, operation := range l.listOperations(kindSubscribe, kindSuspend) {
 		l.advanceSubscriber(now, operation)
 	}
@@ -204,12 +207,33 @@ func (l *Lifecycle) handleSuspended(now clock.Time, event *phone.Event) {
 		return
 	}
 	l.saveChanges()
-	if err := l.driver.FlushState(); err != nil {
+	l.driver.Disconnect()
+	for _, operation := range l.operations {
+		operation.timer = clock.Never
+	}
+	record := l.saved.Record
+	l.state, l.pendingRecord = StateSuspending, record
+	l.driver.FlushState(func(now clock.Time, err error) {
+		if l.pendingRecord == record {
+			l.handleSuspensionSaved(now, err)
+		}
+	})
+}
+
+// handleSuspensionSaved wakes the phone if the write has failed, or if an operation has started during it.
+func (l *Lifecycle) handleSuspensionSaved(now clock.Time, err error) {
+	if err != nil {
 		l.finishOperations(now, fmt.Errorf("save the suspension: %w", err), kindSuspend)
 		l.startLogin(now)
 		return
 	}
-	l.driver.Disconnect()
-	l.finishOperations(now, nil, kindSubscribe, kindSuspend)
+	for _, operation := range l.listOperations(kindSubscribe, kindSuspend) {
+		if operation.phase == phaseSubmitted {
+			l.finishOperation(now, operation, nil)
+		}
+	}
 	l.setState(now, StateSuspended, nil)
+	if len(l.operations) > 0 {
+		l.startLogin(now)
+	}
 }
