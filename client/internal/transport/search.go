@@ -320,6 +320,7 @@ func (s *search) probeWebSocket(ctx context.Context, route Route, portal *topolo
 	if socket == nil {
 		return
 	}
+	defer s.sockets.endProbe(socket)
 	var opened <-chan struct{}
 	if route == s.query.Known.Route {
 		opened = socket.opened

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +28,9 @@ type webSocket struct {
 	cancel context.CancelFunc
 	// isProbeOnly reports that no attachment has used the connection.
 	isProbeOnly bool
+	// useTime is that of the latest packet to the portal, or of the end of the latest probe. probeCount counts the probes in progress.
+	useTime    time.Time
+	probeCount int
 	// preconnection is nil unless the first connection is one.
 	preconnection *preconnection
 	// opened is closed when the first connection is open, which was at openTime.
@@ -36,6 +40,7 @@ type webSocket struct {
 
 // sendMessage queues packet for the portal's WebSocket, and opens it if necessary. The size of the
 // directory bounds the connections of probes. It returns nil if it has dropped packet for lack of a WebSocket.
+// A call of endProbe must follow if isProbe is set.
 func (s *Sockets) sendMessage(portal *topology.PortalEntry, packet []byte, isProbe bool) *webSocket {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -46,12 +51,34 @@ func (s *Sockets) sendMessage(portal *topology.PortalEntry, packet []byte, isPro
 		}
 		socket = s.openWebSocket(portal)
 	}
-	socket.isProbeOnly = socket.isProbeOnly && isProbe
+	socket.isProbeOnly, socket.useTime = socket.isProbeOnly && isProbe, time.Now()
+	if isProbe {
+		socket.probeCount++
+	}
 	select {
 	case socket.queue <- bytes.Clone(packet):
 	default:
 	}
 	return socket
+}
+
+func (s *Sockets) endProbe(socket *webSocket) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	socket.probeCount, socket.useTime = socket.probeCount-1, time.Now()
+}
+
+// CloseSpareWebSockets closes the connections to all but usedPortals that have been unused for timing.SpareWebSocketTimeout. A search
+// or an abandoned handshake leaves them. No idle phone has one, so it would show its portal that a call has woken this address.
+func (s *Sockets) CloseSpareWebSockets(usedPortals [2]topology.RouterID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for portal, socket := range s.webSockets {
+		if !slices.Contains(usedPortals[:], portal) && socket.probeCount == 0 && time.Since(socket.useTime) >= timing.SpareWebSocketTimeout {
+			socket.cancel()
+			delete(s.webSockets, portal)
+		}
+	}
 }
 
 // HasIntermediary reports whether the latest TCP connection toward portal is known to end elsewhere, such as at a proxy.

@@ -557,6 +557,8 @@ const (
 	WebSocketOpenTimeout = 18 * time.Second
 	// WebSocketRedialDelay, varied by half either way, follows a handshake that the portal closed.
 	WebSocketRedialDelay = 4 * time.Second
+	// SpareWebSocketTimeout follows the last use of a WebSocket to a portal without an attachment. It lets a detach leave.
+	SpareWebSocketTimeout = 2 * time.Second
 	// WebSocketIdleTimeout closes a connection on which nothing arrives: it is unused, or its path is dead.
 	WebSocketIdleTimeout = 2*KeepaliveInterval + 10*time.Second
 	// NAT64RetryInterval follows a lookup that found no NAT64 prefix, and NAT64RefreshInterval one that did.
