@@ -12,6 +12,7 @@ An independent tester found [abandoned attachments](bugs/abandoned-handshake-mar
 | Keep abandoned initiators, and answer their responses with a detach | Rejected. It fails if the response or the detach is lost. |
 | A random lease in every initiation | Rejected. The count of attachments at one address remains. |
 | A first lease of 8 s, which only a data packet extends | Chosen. It needs no field, only sweeps every second in place of every five. |
+| A packet that ends an abandoned handshake by the preimage of its ID | [Added later](bugs/delayed-handshake-marks-callee.md), for a handshake that arrives seconds after the call. It needs no response. |
 
 The second portal of a wake used to get no packet for seconds. Its proof must be confirmed, because a lost one would leave the phone on one portal until its next keepalive.
 A keepalive does that after 4 s, so a short wake sends none. At a round trip of 3.5 s the keepalive's timeout would leave one transmission, so leases without a reply follow every second.

@@ -30,7 +30,8 @@ Only the last was built.
 ## Cost
 
 Without a flood there is none. During one, each phone of the portal sends one refresh every 35 s. A phone loses the attachment if it answers none of four requests in 28 s, and replaces it like any lost portal.
-That includes every phone of release 8bd45e4d, which also registers in place of a redirect while a relay's table is half full.
+That includes every phone of release 8bd45e4d, which also registers in place of a redirect while a relay's table is half full. If it loses both portals, it registers.
+A phone whose group has just changed its key or moved its slot cannot be validated until it has registered again, so a dump during that round shows it.
 
 A running lighthouse sees who requests a validation, and so who uses a portal or a region that is being flooded. A dump shows that only for the replies that no spine has acknowledged yet.
 

@@ -172,6 +172,7 @@ func (v *portalConnections) closeAttachments() {
 		v.closeAttachment(index)
 	}
 	v.discardAbandonedRequest()
+	v.discardAbandonedHandshakes()
 	v.endOutage()
 	v.region = 0
 }
@@ -182,6 +183,7 @@ func (v *portalConnections) closeAttachment(index int) {
 	switch {
 	case a.initiator != nil:
 		v.trackAttachment(a.initiator.Packet.ID, false)
+		v.recordAbandonedHandshake(a)
 	case a.isEstablished:
 		v.trackAttachment(a.session.ID, false)
 	}
@@ -304,6 +306,7 @@ func (p *Phone) HandlePacket(now clock.Time, source []byte) {
 	}
 	if p.registration.state != StateOffline && !p.isDeparting() {
 		p.visit.requestLateGrants(now)
+		p.visit.endAbandonedHandshakes(now)
 		p.registration.advance(now)
 	}
 }

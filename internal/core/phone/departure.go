@@ -31,6 +31,9 @@ func (v *portalConnections) getDetachCopyCount() int {
 func (v *portalConnections) sendDetaches() {
 	for range v.getDetachCopyCount() {
 		for index := range v.attachments {
+			if a := &v.attachments[index]; a.initiator != nil {
+				v.sendAbandon(a.portal, a.initiator.IDPreimage)
+			}
 			v.sendDetach(index)
 		}
 	}

@@ -135,6 +135,7 @@ func (v *portalConnections) retryReservedHandshake(now clock.Time, index int) bo
 		return false
 	}
 	v.trackAttachment(a.initiator.Packet.ID, false)
+	v.recordAbandonedHandshake(a)
 	a.unansweredCount++
 	return v.createInitiator(now, a, hello)
 }

@@ -48,6 +48,7 @@ func (v *portalConnections) renewLease(now clock.Time, index int, request *acces
 	request.Lease.Seconds = v.drawLease(now)
 	if a.proofState == proofUnsent {
 		a.proofState = proofSent
+		v.phone.recordPredecessor(a)
 		v.schedule.firstLeased &^= 1 << index
 		if v.attachments[1-index].proofState == proofUnsent {
 			v.schedule.firstLeased = 1 << index

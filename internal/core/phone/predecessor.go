@@ -63,6 +63,14 @@ func (p *Phone) listPredecessors(isFinal bool) (secrets []access.DeliverySecret)
 	return secrets[:min(len(secrets), maxPredecessorCount)]
 }
 
+// recordPredecessor must accompany the first lease of a, from which on a kill would leave that attachment for minutes. The record of a commit
+// usually precedes it.
+func (p *Phone) recordPredecessor(a *attachment) {
+	if g := &p.registration; g.pushState != nil && g.expectsCalls() && !slices.Contains(g.pushState.recordedSecrets[:], a.deliverySecret) {
+		p.emitRecord()
+	}
+}
+
 // getNeighborTimer returns when the attachment at index sends its next request.
 func (v *portalConnections) getNeighborTimer(earlier *predecessors, index int) clock.Time {
 	switch a, exchange := &v.attachments[index], &earlier.exchanges[index]; {

@@ -52,6 +52,9 @@ func (p *Phone) encodeRecord(isFinal bool) []byte {
 func (p *Phone) emitRecord() {
 	if p.registration.pushState != nil {
 		p.emitEvent(Event{Kind: EventRecord, Version: p.registration.heldVersion, Data: p.encodeRecord(false)})
+		for index := range p.visit.attachments {
+			p.registration.pushState.recordedSecrets[index] = p.visit.attachments[index].deliverySecret
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/push"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
@@ -38,8 +39,12 @@ type pushState struct {
 	// detachTimer repeats the unconfirmed detaches. It is zero unless the phone is departing.
 	detachTimer  clock.Time
 	predecessors *predecessors
+	// recordedSecrets holds the delivery secrets of the attachments at the latest EventRecord.
+	recordedSecrets [2]access.DeliverySecret
 	// abandonedRequest lasts from a wake's first switch of portals to the next reply.
 	abandonedRequest *abandonedRequest
+	// abandonedHandshakes holds those of the visit that the phone has yet to end.
+	abandonedHandshakes []abandonedHandshake
 	// fallbackPortals holds the portals that restoreAbandonedRequest has left, until the next handshake response or switch of portals.
 	fallbackPortals [2]topology.RouterID
 

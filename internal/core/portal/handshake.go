@@ -89,6 +89,14 @@ func (p *Portal) completeHandshake(now clock.Time, from access.Endpoint, initiat
 	}
 }
 
+// handleAbandon spares an attachment with a longer lease than the initial one, so that nobody has more time to find the preimage of its ID.
+func (p *Portal) handleAbandon(from access.Endpoint, packet *access.Packet) {
+	entry := p.attachments.findByID(packet.ID.DeriveID())
+	if entry != nil && entry.endpoint.IP == from.IP && time.Duration(entry.remainingSweeps)*timing.AttachmentSweepInterval <= timing.InitialLeaseDuration {
+		p.removeAttachment(entry)
+	}
+}
+
 // countUnprovenHandshake charges a handshake from an unverified address, and reports whether it is within the limit.
 func (p *Portal) countUnprovenHandshake(now clock.Time) (isPermitted bool) {
 	return p.quota.CountRequest(now, unprovenHandshakeKey) <= maxUnprovenHandshakes

@@ -165,6 +165,8 @@ func (p *Portal) HandlePacket(now clock.Time, from access.Endpoint, data []byte)
 		p.handleData(now, from, &packet)
 	case valid && packet.Kind == access.PacketInitiation:
 		p.handleInitiation(now, from, &packet)
+	case valid && packet.Kind == access.PacketAbandon:
+		p.handleAbandon(from, &packet)
 	case valid && packet.Kind == access.PacketProbe && p.IsIsolated():
 		p.Metrics.CountDrop("probe_while_isolated") // A reply would attract the phone to this region.
 		p.sendPacket(from, &access.Packet{Kind: access.PacketProbeRefusal, ID: packet.ID})

@@ -7,35 +7,106 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 func TestWakeAfterAKillBeforeTheCommitLeavesOnlyItsOwnAttachments(t *testing.T) {
 	t.Parallel()
+	network, p := startTwoPortalPhone(t, 1200*time.Millisecond)
+	suspendPhone(t, network, p)
+	requests := network.Copy(simnet.SentBy(p), simnet.AtHop(simnet.PortalToRelay), isRegistration)
+	p.Wake()
+	network.WaitUntil(requests.HasMatched)
+	p.Wake() // It kills the running process.
+	network.Run(2 * traceLifetime)
+	requireOnlyUsedAttachments(t, network, p)
+}
+
+func TestWakeAfterALostSuspensionLeavesOnlyItsOwnAttachments(t *testing.T) {
+	t.Parallel()
 	knownissue.ExpectFailure(t, "attachments and registered ones", func(t *testing.T) {
-		network, p := startTwoPortalPhone(t, 1200*time.Millisecond)
+		network, p := startTwoPortalPhone(t, 60*time.Millisecond)
+		loss := network.Drop(simnet.From(p), simnet.To(p.GetPortals()[0]))
 		suspendPhone(t, network, p)
-		requests := network.Copy(simnet.SentBy(p), simnet.AtHop(simnet.PortalToRelay), isRegistration)
+		loss.Remove()
 		p.Wake()
-		network.WaitUntil(requests.HasMatched)
-		p.Wake() // It kills the running process.
 		network.Run(2 * traceLifetime)
 		requireOnlyUsedAttachments(t, network, p)
 	})
 }
 
+func isAbandon(message *simnet.Message) bool {
+	var packet access.Packet
+	return simnet.AtHop(simnet.PhoneToPortal)(message) && packet.Parse(message.Data) && packet.Kind == access.PacketAbandon
+}
+
+// requireNoTraceOfADelayedHandshake wakes a callee whose radio starts 3 s after the end of the call.
+func requireNoTraceOfADelayedHandshake(t *testing.T, isAbandonLost bool) {
+	t.Helper()
+	network, alice, bob := startSixPortalPair(t, 600*time.Millisecond, 0)
+	suspendPhone(t, network, bob)
+	network.Run(traceLifetime)
+	if isAbandonLost {
+		network.Drop(isAbandon)
+	}
+	radio, call := network.Hold(simnet.From(bob)), alice.Call(bob)
+	network.WaitUntil(radio.HasMatched)
+	require.NoError(t, call.Cancel())
+	network.Schedule(3*time.Second, radio.Release)
+	network.Run(traceLifetime)
+	requireOnlyUsedAttachments(t, network, bob)
+}
+
 func TestHandshakeThatASlowRadioDelaysExpiresWithinTheTraceOfItsCall(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "attachments and registered ones", func(t *testing.T) {
-		network, alice, bob := startSixPortalPair(t, 600*time.Millisecond, 0)
+	requireNoTraceOfADelayedHandshake(t, false)
+}
+
+func TestDelayedHandshakeExpiresInTimeIfItsAbandonIsLost(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "attachments and registered ones", func(t *testing.T) { requireNoTraceOfADelayedHandshake(t, true) })
+}
+
+func TestHandshakeWhoseResponseIsLostOnASlowLinkExpiresWithinTheTraceOfItsCall(t *testing.T) {
+	t.Parallel()
+	for lostResponseCount := 1; lostResponseCount <= 4; lostResponseCount++ {
+		network, alice, bob := startSixPortalPair(t, 1500*time.Millisecond, 0)
 		suspendPhone(t, network, bob)
 		network.Run(traceLifetime)
-		radio, call := network.Hold(simnet.From(bob)), alice.Call(bob)
-		network.WaitUntil(radio.HasMatched)
+		responses, call := network.Drop(isHandshakeResponse, simnet.To(bob)).Limit(lostResponseCount), alice.Call(bob)
+		network.WaitUntil(responses.HasMatched)
 		require.NoError(t, call.Cancel())
-		network.Schedule(3*time.Second, radio.Release)
 		network.Run(traceLifetime)
 		requireOnlyUsedAttachments(t, network, bob)
+	}
+}
+
+func TestRoamSendsNoAbandonToThePreviousPortals(t *testing.T) {
+	t.Parallel()
+	network, _, bob := startSixPortalPair(t, 60*time.Millisecond, 0)
+	suspendPhone(t, network, bob)
+	loss, abandons := network.Drop(isHandshakeResponse), network.Copy(isAbandon)
+	bob.Wake()
+	network.Run(2 * time.Second)
+	bob.Roam(2)
+	loss.Remove()
+	network.WaitUntil(bob.IsRegistered)
+	require.Empty(t, abandons.Messages)
+}
+
+func TestWakeByASlowPushSendsNoLateFrame(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "a frame marks the callee", func(t *testing.T) {
+		network, alice, bob := startSubscribedPair(t)
+		suspendPhone(t, network, bob)
+		network.Run(traceLifetime)
+		bob.PushDelay = 9 * time.Second
+		call := alice.Call(bob)
+		network.WaitUntil(func() bool { return call.HasReceipt })
+		network.Isolate(alice)
+		suspendAtEachWake(network, bob, call)
+		requireNoFrameAfter(t, network, markTimeout)
 	})
 }
 

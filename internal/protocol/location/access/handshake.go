@@ -53,16 +53,26 @@ type Initiator struct {
 	Packet    Packet
 	Hello     Hello
 	handshake *noise.HandshakeState
+	// IDPreimage is the ID of the PacketAbandon for this handshake.
+	IDPreimage AttachmentID
 }
 
-// NewInitiator starts a handshake with the portal that has portalKey, with an empty Hello.
+// NewInitiator starts a handshake with the portal that has portalKey, with an empty Hello and no IDPreimage.
 func NewInitiator(portalKey [32]byte, random *crypt.Random) (*Initiator, error) {
-	return NewInitiatorWithHello(portalKey, Hello{}, random)
+	return newInitiator(portalKey, AttachmentID(random.Uint64()), Hello{}, random)
 }
 
 // NewInitiatorWithHello starts a handshake with the portal that has portalKey. It replaces a zero hello.Seed with a random one.
 func NewInitiatorWithHello(portalKey [32]byte, hello Hello, random *crypt.Random) (*Initiator, error) {
-	id := AttachmentID(random.Uint64())
+	preimage := AttachmentID(random.Uint64())
+	initiator, err := newInitiator(portalKey, preimage.DeriveID(), hello, random)
+	if err == nil {
+		initiator.IDPreimage = preimage
+	}
+	return initiator, err
+}
+
+func newInitiator(portalKey [32]byte, id AttachmentID, hello Hello, random *crypt.Random) (*Initiator, error) {
 	var ephemeralKey crypt.Key
 	random.Fill(ephemeralKey[:])
 	defer clear(ephemeralKey[:])
@@ -81,7 +91,7 @@ func NewInitiatorWithHello(portalKey [32]byte, hello Hello, random *crypt.Random
 	if err != nil {
 		return nil, fmt.Errorf("start portal handshake: %w", err)
 	}
-	return &Initiator{Packet{Kind: PacketInitiation, ID: id, Ciphertext: message}, hello, handshake}, nil
+	return &Initiator{Packet: Packet{Kind: PacketInitiation, ID: id, Ciphertext: message}, Hello: hello, handshake: handshake}, nil
 }
 
 // Finish processes a PacketResponse. After a failure it can process another.

@@ -1,6 +1,8 @@
 package access
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/codec"
@@ -18,9 +20,18 @@ const (
 	maxShortFrameCiphertextSize = 352
 )
 
-// AttachmentID names an attachment in both directions. The phone draws a random one for each
+// AttachmentID names an attachment in both directions. The phone derives it from a random preimage for each
 // handshake.
 type AttachmentID uint64
+
+// DeriveID returns the ID whose preimage is id.
+func (id AttachmentID) DeriveID() AttachmentID {
+	const label = "mist/4 attachment id"
+	var input [len(label) + 8]byte
+	binary.BigEndian.PutUint64(input[copy(input[:], label):], uint64(id))
+	digest := sha256.Sum256(input[:])
+	return AttachmentID(binary.BigEndian.Uint64(digest[:]))
+}
 
 // PacketKind is the second byte of every packet.
 type PacketKind uint8
@@ -47,6 +58,8 @@ const (
 	PacketProbeRefusal
 	// PacketHomeProbeReply answers a PacketProbe at a portal whose region reaches only its own home.
 	PacketHomeProbeReply
+	// PacketAbandon ends the attachment of a handshake that the phone has given up. Its ID is the preimage of that attachment's.
+	PacketAbandon
 )
 
 type (
@@ -101,7 +114,7 @@ func (p *Packet) transcode(c *codec.Codec) {
 		c.Array(p.UpgradeTag[:])
 	case PacketProbe:
 		c.Padding(2)
-	case PacketProbeRefusal, PacketHomeProbeReply:
+	case PacketProbeRefusal, PacketHomeProbeReply, PacketAbandon:
 	case PacketProbeReply:
 		codec.Uint16(c, &p.Port)
 	default:

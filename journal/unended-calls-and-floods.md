@@ -1,0 +1,35 @@
+# Why a late return, a flood of records and a revoked caller stay open
+
+This entry lists the designs for three [open bugs](../docs/known-issues.md#open-bugs). None was built.
+
+## A killed party returns after more than 15 minutes
+
+The peer of a [hidden call](hidden-calls.md) cannot send a [query](call-queries.md), so only its old handle can draw an answer. A peer whose call has ended has the same handle.
+Something must therefore remember that this call was open, or else every former peer can learn when the phone next starts.
+
+| Design | Verdict |
+| --- | --- |
+| The phone gives its peer a token, and answers GONE once for it. | Every former peer has a token. It shows that peer the phone's next start for 48 hours, as a longer `gone` would, and a hostile callee can compare that time with a guessed address. |
+| The phone saves the open call. | A seized handset shows an anonymous call, and the profile's modification time dates it afterwards. |
+| The caller's lighthouses store that it is in a call. | A group that serves both parties links the withheld caller to the callee's record. |
+| The callee's query proves its address without its name. | It helps only a caller that ignores withheld calls. A blocked member could then query that phone from invented addresses. |
+
+## A member evicts another's record
+
+One member can start 6 attempts of priority in 130 s, or 28,000 in a record's retention. The callee's group cannot tell them from the calls of as many members, so no size of the inbox suffices.
+The caller's group would have to count for as long as a record lasts.
+
+| Design | Verdict |
+| --- | --- |
+| The first 8 attempts of a day are evicted last. | A seized lighthouse then lists who has called that day, in place of the last 130 s. The callee of a few withheld calls could intersect such lists. |
+| The group remembers only members who exceed a rate. | A flood below that rate still fills an inbox within the hour. |
+| The daily count has noise, like a portal's quota. | It hides a call only with an allowance of about 60, which is over 1,200 records for each member. |
+
+## A revoked member's attempt rings a later wake
+
+Only the caller's group knows who calls, and the callee's leader keeps an attempt live for up to 9.5 s after a transmission.
+
+| Design | Verdict |
+| --- | --- |
+| After each revocation, every leader waits for the next transmission of each attempt. | All calls to waking phones then ring up to 3 s late. It also fails if the caller's group gets the list last. |
+| `submit` returns 7 s later. | The phone rings at the same time as before. |
