@@ -110,7 +110,7 @@ func (k *knownDirectory) setCache(cache *topology.DirectoryCache) {
 // applyRevocations changes k.directory, which must not be shared yet.
 func (k *knownDirectory) applyRevocations() {
 	revocations := k.listRevocations()
-	if k.cache != nil && k.cache.Directory.Version < revocations.OldestVersion {
+	if k.cache != nil && k.cache.Directory.Version < revocations.GetOldestPortalVersion() {
 		k.directory.Regions = k.listBootstrapRegions() // The directory may list a revoked portal that revocations lacks.
 	}
 	k.directory.ApplyRevocations(revocations)

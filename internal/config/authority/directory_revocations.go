@@ -16,7 +16,12 @@ func (a *Authority) assignDirectoryRevocations(network *topologyfile.Network, sp
 	// An earlier release has recorded none, so any of its directories may have followed a revocation.
 	isRecorded := revocations.OldestVersion != 0
 	revocations.OldestVersion = cmp.Or(revocations.OldestVersion, previous.DirectoryVersion, previous.Version, 1)
-	concernsAll := retiresAuthorityKey(previous, network) || revokesIssuerKey(previous, network)
+	oldestPortalVersion := revocations.GetOldestPortalVersion()
+	if !isRecorded && len(previous.RevokedRouters) == 0 {
+		oldestPortalVersion = 1
+	}
+	// mayOmitPortal is set if an older directory may list a portal that phones must avoid, and that revocations does not name.
+	concernsAll, mayOmitPortal := revokesIssuerKey(previous, network), retiresAuthorityKey(previous, network)
 	revokeHome := func(home topology.Home) {
 		revocations = revocations.Merge(topology.Revocations{Homes: []topology.HomeRevocation{{Home: home, Version: network.Version}}})
 	}
@@ -39,7 +44,7 @@ func (a *Authority) assignDirectoryRevocations(network *topologyfile.Network, sp
 		case node != nil && node.StaticKey != [32]byte{}:
 			revocations = revocations.Merge(topology.Revocations{Portals: []topology.PortalKeyDigest{topology.HashPortalKey(node.StaticKey)}})
 		default:
-			concernsAll = true
+			mayOmitPortal = true
 		}
 	}
 	for _, group := range network.Groups {
@@ -62,11 +67,15 @@ func (a *Authority) assignDirectoryRevocations(network *topologyfile.Network, sp
 		}
 	}
 	if len(revocations.Portals) > maxRevokedPortalCount {
-		concernsAll, revocations.Portals = true, revocations.Portals[len(revocations.Portals)-maxRevokedPortalCount/2:]
+		mayOmitPortal, revocations.Portals = true, revocations.Portals[len(revocations.Portals)-maxRevokedPortalCount/2:]
 	}
-	if concernsAll {
+	if concernsAll || mayOmitPortal {
 		revocations.OldestVersion = network.Version
 	}
+	if mayOmitPortal {
+		oldestPortalVersion = network.Version
+	}
+	revocations.SetOldestPortalVersion(oldestPortalVersion)
 	network.DirectoryRevocations = revocations
 }
 
@@ -126,7 +135,10 @@ func (a *Authority) recoverDirectoryRevocations(previous *topologyfile.Network, 
 		directory := installed.directory.Directory
 		revocations = revocations.Merge(directory.Revocations)
 		if installed.view.Version == network.Version {
-			oldestVersion = cmp.Or(directory.Revocations.OldestVersion, directory.Version)
+			oldestVersion = directory.Version
+			if directory.Revocations.OldestVersion != 0 { // It states all revocations up to that version.
+				oldestVersion = 0
+			}
 		}
 	}
 	network.DirectoryRevocations = revocations.Merge(topology.Revocations{OldestVersion: oldestVersion})

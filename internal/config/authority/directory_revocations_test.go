@@ -163,4 +163,5 @@ func TestStateOfAnEarlierReleaseEndsAllButItsLastDirectory(t *testing.T) {
 	require.NoError(t, err)
 	h.publish()
 	h.requireOldestVersions(2, 2)
+	require.EqualValues(t, 1, h.readRevocations().GetOldestPortalVersion(), "that release has revoked no router")
 }

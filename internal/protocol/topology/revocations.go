@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -13,8 +14,23 @@ type Revocations struct {
 	OldestVersion uint64 `cbor:"1,keyasint,omitempty"`
 	// Homes holds the later revocations that concern only one home, by ascending home.
 	Homes []HomeRevocation `cbor:"2,keyasint,omitempty" json:",omitempty"`
-	// Portals holds revoked portals. It has every listed one that was revoked after OldestVersion.
+	// Portals holds revoked portals. It has every listed one that was revoked after the version of GetOldestPortalVersion.
 	Portals []PortalKeyDigest `cbor:"3,keyasint,omitempty" json:",omitempty"`
+	// OldestPortalVersion is zero, or the result of GetOldestPortalVersion if that is below OldestVersion.
+	OldestPortalVersion uint64 `cbor:"4,keyasint,omitempty" json:",omitempty"`
+}
+
+// GetOldestPortalVersion returns that of the oldest directory whose revoked portals are all in Portals.
+func (r Revocations) GetOldestPortalVersion() uint64 {
+	return min(cmp.Or(r.OldestPortalVersion, r.OldestVersion), r.OldestVersion)
+}
+
+// SetOldestPortalVersion must follow a change of OldestVersion that does not concern the portals.
+func (r *Revocations) SetOldestPortalVersion(version uint64) {
+	r.OldestPortalVersion = 0
+	if version < r.OldestVersion {
+		r.OldestPortalVersion = version
+	}
 }
 
 // HomeRevocation is the version of the first directory without any revoked key of Home.
@@ -60,6 +76,7 @@ func (r Revocations) getHomeVersion(home Home) uint64 {
 // Merge returns the revocations of r and other.
 func (r Revocations) Merge(other Revocations) Revocations {
 	merged, versions := Revocations{OldestVersion: max(r.OldestVersion, other.OldestVersion)}, map[Home]uint64{}
+	merged.SetOldestPortalVersion(max(r.GetOldestPortalVersion(), other.GetOldestPortalVersion()))
 	for _, revocation := range slices.Concat(r.Homes, other.Homes) {
 		versions[revocation.Home] = max(versions[revocation.Home], revocation.Version)
 	}
