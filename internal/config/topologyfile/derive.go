@@ -24,6 +24,11 @@ func (n *Network) GetView(node *Node) *topology.View {
 	if node.Level == topology.Portal && node.IsListed() {
 		view.Portal = new(node.getPortalEntry())
 	}
+	if node.Level == topology.Portal {
+		for _, pass := range n.MemberPasses {
+			view.MemberPasses = append(view.MemberPasses, pass.DeriveNext().DeriveNext())
+		}
+	}
 	if node.Level == topology.Spine {
 		view.MemberPasses = n.MemberPasses
 	}

@@ -230,6 +230,9 @@ func (v *portalConnections) establishAttachment(now clock.Time, index int, sessi
 		timer: clock.Never, retireTimer: clock.Never, sendTime: sendTime, receiveTime: now, isEstablished: true,
 		deliverySecret: a.initiator.Hello.FindSecret(handshakeResponse), needsGrant: true,
 	}
+	if h := v.phone.registration.pushState; h != nil {
+		h.passAttachments &^= 1 << index
+	}
 	v.needsUpgrade, v.isAwaitingDirectoryVersion = false, false
 	v.compareClock(index, handshakeResponse)
 	v.recordPortalTime(index, handshakeResponse)

@@ -61,6 +61,9 @@ func (v *portalConnections) sendKeepalive(now clock.Time, index int) {
 		Kind: access.MessageKeepalive, Echo: a.echo + uint32(now.Sub(a.requestTime)/time.Millisecond),
 		IsFullSize: a.isFullSizeDue && now == a.requestTime,
 	}
+	if !request.IsFullSize && v.needsPass(index) {
+		request.Pass = v.phone.directory.MemberPass.DeriveNext()
+	}
 	if a.isRefreshDue {
 		v.renewLease(now, index, &request)
 	} else {
@@ -119,6 +122,9 @@ func (v *portalConnections) handleKeepaliveReply(now clock.Time, index int, repl
 		a.confirmProof(proofRequested)
 	}
 	a.confirmProof(proofSent)
+	if wasFullSize := a.isFullSizeDue && reply.Echo == a.echo; !wasFullSize && v.needsPass(index) {
+		v.phone.registration.pushState.passAttachments |= 1 << index
+	}
 	a.unansweredCount, a.timer, a.isRefreshDue, a.isFullSizeDue = 0, clock.Never, false, false
 	v.reportedLost &^= 1 << index
 	v.handleDirectoryVersion(now, index, reply.DirectoryVersion)

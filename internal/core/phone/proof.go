@@ -7,6 +7,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // A portal erases an attachment timing.InitialLeaseDuration after its handshake, unless the phone *proves* it by sending a lease. A handshake
@@ -62,7 +63,7 @@ func (v *portalConnections) advanceProofs(now clock.Time) {
 	}
 	for index := range v.attachments {
 		switch a := &v.attachments[index]; {
-		case a.proofState == proofConfirmed || a.proofState == proofRequested && a.proofCopyCount >= v.getProofCopyLimit(index):
+		case a.proofState == proofConfirmed && !v.needsPass(index) || a.proofState == proofRequested && a.proofCopyCount >= v.getProofCopyLimit(index):
 			continue
 		case a.proofState == proofRequested:
 			a.proofCopyCount++
@@ -79,6 +80,14 @@ func (v *portalConnections) advanceProofs(now clock.Time) {
 		}
 		v.proofTimer = now.Add(timing.ProofInterval)
 	}
+}
+
+// needsPass reports whether the attachment at index belongs to a wake, and its portal has no sign that the phone is a member. During a cut
+// it would get none for hours, and so tell that attachment from those of the idle phones.
+func (v *portalConnections) needsPass(index int) bool {
+	g := &v.phone.registration
+	return v.attachments[index].needsGrant && g.pushState != nil && !g.pushState.passAttachments.contains(index) && g.isWaking() &&
+		v.phone.directory.MemberPass != topology.MemberPass{}
 }
 
 // getProofCopyLimit returns how many leases accompany the exchange at index. Unless the other attachment is proven, the binding may lead

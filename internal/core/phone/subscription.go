@@ -41,6 +41,8 @@ type pushState struct {
 	predecessors *predecessors
 	// recordedSecrets holds the delivery secrets of the attachments at the latest EventRecord.
 	recordedSecrets [2]access.DeliverySecret
+	// passAttachments holds those whose portals have answered a keepalive with access.Request.Pass.
+	passAttachments attachmentSet
 	// abandonedRequest lasts from a wake's first switch of portals to the next reply.
 	abandonedRequest *abandonedRequest
 	// abandonedHandshakes holds those of the visit that the phone has yet to end.

@@ -1,11 +1,13 @@
 package portal
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 const (
@@ -25,7 +27,7 @@ type attachment struct {
 	endpoint access.Endpoint
 	// repairNumber is the index in the repairTable plus one, or zero.
 	repairNumber uint32
-	// isRegistered is set once a lighthouse has committed a registration that names the attachment.
+	// isRegistered is set once a lighthouse has committed a registration that names the attachment, or its phone has shown the member pass.
 	isRegistered bool
 	// isUnproven is set from a handshake without a cookie until the first packet or registration. It does not affect the lease.
 	isUnproven bool
@@ -70,6 +72,11 @@ func (p *Portal) reserveEntry() bool {
 	p.Metrics.CountDrop("unregistered_attachment_evicted")
 	p.removeAttachment(t.drawUnregistered())
 	return true
+}
+
+// isValidPass reports whether the sender of pass has been a member.
+func (p *Portal) isValidPass(pass topology.MemberPass) bool {
+	return pass != topology.MemberPass{} && slices.Contains(p.view.MemberPasses, pass.DeriveNext())
 }
 
 func (p *Portal) markRegistered(entry *attachment) {

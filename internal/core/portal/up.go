@@ -93,6 +93,9 @@ func (p *Portal) handleRequest(now clock.Time, from access.Endpoint, entry *atta
 	case access.MessageFrame:
 		p.forwardUp(now, from, entry, request)
 	case access.MessageKeepalive:
+		if !entry.isRegistered && !entry.awaitsRedirect && p.isValidPass(request.Pass) {
+			p.markRegistered(entry)
+		}
 		reply.Echo, reply.PortalTime, reply.HasMoved = request.Echo, now, hasMoved
 		reply.HasBriefOutage = now < p.briefOutageExpiry
 		p.sendReply(now, entry, &reply)

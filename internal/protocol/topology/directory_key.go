@@ -2,6 +2,7 @@ package topology
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/vanterra/mist/internal/protocol/crypt"
@@ -20,6 +21,12 @@ type DirectoryKey crypt.LayerKey
 
 // MemberPass is a secret that all members share. It shows a spine that the sender of a registration has been a member, and not which.
 type MemberPass [8]byte
+
+// DeriveNext returns a pass from which p cannot be computed. A phone shows its portals that of its own, and a portal's view holds the next one.
+func (p MemberPass) DeriveNext() MemberPass {
+	digest := sha256.Sum256(append([]byte("mist/4 next pass"), p[:]...))
+	return MemberPass(digest[:])
+}
 
 func (k *DirectoryKey) getIndex() uint64 { return uint64(binary.BigEndian.Uint16(k[:])) }
 

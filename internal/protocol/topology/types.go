@@ -87,7 +87,7 @@ type View struct {
 	Portal *PortalEntry `cbor:"92,keyasint,omitempty"`
 	// DirectoryKey is for the replies to members. Only lighthouses have it.
 	DirectoryKey DirectoryKey `cbor:"90,keyasint,omitzero"`
-	// MemberPasses holds one for each trusted authority key. Only spines have them.
+	// MemberPasses holds one for each trusted authority key. A spine has the passes, and a portal the second DeriveNext of each.
 	MemberPasses []MemberPass `cbor:"91,keyasint,omitempty"`
 	// Unlisted is nil unless the router is an unlisted portal.
 	Unlisted *UnlistedView `cbor:"80,keyasint,omitempty"`

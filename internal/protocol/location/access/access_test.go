@@ -113,6 +113,7 @@ func FuzzParse(f *testing.F) {
 	f.Add(runHandshake(f).initiation)
 	f.Add((&Request{Kind: MessageFrame, Class: wire.ClassRegister, Payload: make([]byte, minPayloadSize)}).Append(nil))
 	f.Add((&Request{Kind: MessageNeighbors}).Append(nil))
+	f.Add((&Request{Kind: MessageKeepalive, Pass: [8]byte{1}}).Append(nil))
 	f.Add((&Reply{Kind: MessageNeighbors}).Append(nil))
 	f.Add((&Reply{Kind: MessageDirectory}).Append(nil))
 	f.Add((&Reply{Kind: MessageDirectory, HasBriefOutage: true}).Append(nil))
@@ -121,7 +122,7 @@ func FuzzParse(f *testing.F) {
 			require.Equal(t, data, packet.Append(nil))
 		}
 		if request := new(Request); request.Parse(data) {
-			require.Equal(t, codec.SkipOptions(data), request.Append(nil))
+			require.Equal(t, codec.SkipOptions(data), codec.SkipOptions(request.Append(nil)))
 		}
 		if reply := new(Reply); reply.Parse(data) {
 			// Append repeats the optional fields that Parse knows, and no others.

@@ -71,9 +71,11 @@ type Request struct {
 	Echo uint32 // MessageKeepalive
 	// IsFullSize pads a keepalive to MaxPacketSize.
 	IsFullSize bool
-	Lease      Lease  // MessageKeepalive, MessageLease, MessageFrame
-	Offset     uint32 // MessageDirectory
-	Port       uint16 // MessageMappingTest
+	Lease      Lease // MessageKeepalive, MessageLease, MessageFrame
+	// Pass is zero, or the DeriveNext of the phone's pass. It makes the attachment a registered one.
+	Pass   topology.MemberPass // MessageKeepalive without IsFullSize
+	Offset uint32              // MessageDirectory
+	Port   uint16              // MessageMappingTest
 	// Predecessor is the secret of an attachment that an earlier process of the phone has left, or zero.
 	Predecessor DeliverySecret // MessageNeighbors
 
@@ -141,14 +143,23 @@ func (r *Request) transcode(c *codec.Codec) {
 	}
 }
 
+// optionPass encodes Request.Pass.
+const optionPass = codec.OptionBit | 0x33
+
 // Append appends the encoding to destination.
 func (r *Request) Append(destination []byte) []byte {
+	if r.Pass != (topology.MemberPass{}) {
+		destination = codec.AppendOption(destination, optionPass, r.Pass[:])
+	}
 	return codec.Append(destination, func(c *codec.Codec) { r.transcode(c) })
 }
 
 // Parse overwrites r and reports whether source is well formed.
 func (r *Request) Parse(source []byte) bool {
 	*r = Request{}
+	if value, _ := codec.FindOption(source, optionPass); len(value) == len(r.Pass) {
+		r.Pass = topology.MemberPass(value)
+	}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { r.transcode(c) })
 }
 
