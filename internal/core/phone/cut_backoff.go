@@ -116,6 +116,9 @@ func (c *call) resumeAfterRepair(now clock.Time, pacer *probePacer) {
 // resumeAfterRepair delays no request without which the phone misses calls. The relays pace the logins.
 func (g *registration) resumeAfterRepair(now clock.Time) {
 	p := g.phone
+	if g.request == nil {
+		p.visit.expediteKeepalives(now.Add(timing.RepairDirectoryDelay))
+	}
 	switch r := g.request; {
 	case r == nil || r.isPaused:
 	case (g.isWakingWithPush() || r.isCommitted && g.mayRing(g.tenure)) && !p.calls.hasAttempt():
@@ -129,6 +132,14 @@ func (g *registration) resumeAfterRepair(now clock.Time) {
 	if r := p.calls.inboxRequest; r != nil && r.transmissionCount > 0 {
 		r.timer = min(r.timer, p.drawRepairTime(now, r.startTime))
 	}
+}
+
+// mayHaveMissedRetirement reports whether a directory that arrives at now may be from during a cut. The core has then already erased the keys of the
+// binding, so the phone misses calls until it registers. The spines of a regional home keep theirs for as long as usual.
+func (v *portalConnections) mayHaveMissedRetirement(now clock.Time) bool {
+	repairTime := v.attachments[0].isolationTime
+	isRepaired := repairTime != 0 && repairTime == v.attachments[1].isolationTime && now.Sub(repairTime) < timing.MaxKeepaliveInterval
+	return !v.isAtHome() && (isRepaired || v.isAwaitingRepair())
 }
 
 // resumeEndsAfterRepair starts a new round for each end that has no receipt. It delays only the CANCEL of an attempt without a response,

@@ -91,11 +91,16 @@ func (p *Phone) adoptDirectory(now clock.Time) {
 			c.timer = min(c.timer, now.Add(p.host.drawBetween(0, window)))
 		}
 	}
+	if affectsAll {
+		p.resumeEnds(now) // Their boxes may have had retired keys.
+	}
 	if r := p.registration.request; r != nil && !r.isCommitted && (affectsAll || p.registration.hasStaleKeys(&r.route)) {
 		p.registration.restartRequest(now)
 	} else if p.registration.binding.attachments != 0 && (affectsAll || p.registration.hasStaleKeys(&p.registration.binding)) {
 		if !isUrgent && !p.registration.hasStaleKeys(&p.registration.binding) {
 			window = min(timing.MoveRefreshWindow, p.directory.HandleEpoch/4)
+		} else if p.visit.mayHaveMissedRetirement(now) {
+			window = 0
 		}
 		p.registration.scheduleRequest(now.Add(p.host.drawBetween(0, window)))
 	}

@@ -129,6 +129,7 @@ func (v *portalConnections) applyUnreachableHomes(now clock.Time, homes topology
 	}
 	own := v.phone.GetHome()
 	hadOwnHome, hadCore, wasInCutRegion := !v.isCutOffFrom(own), !v.isCutOffFrom(topology.GlobalHome), v.isInCutRegion()
+	cutOffEnds := slices.DeleteFunc(slices.Clone(v.phone.outbox.entries), func(e *outgoingEnd) bool { return !v.isEndCutOff(e) })
 	v.unreachableHomes = nil
 	if homes != (topology.HomeSet{}) {
 		v.unreachableHomes = new(homes)
@@ -139,6 +140,8 @@ func (v *portalConnections) applyUnreachableHomes(now clock.Time, homes topology
 	if !hadOwnHome && !v.isCutOffFrom(own) || !hadCore && !v.isCutOffFrom(topology.GlobalHome) {
 		v.phone.calls.expediteTransmissions(now)
 		v.phone.resumeEnds(now)
+	} else if slices.ContainsFunc(cutOffEnds, func(e *outgoingEnd) bool { return !e.hasReceipt && !v.isEndCutOff(e) }) {
+		v.phone.resumeEnds(now) // The peer's probe would ask for the end, but its handle may have lost its key during the cut.
 	}
 }
 

@@ -339,6 +339,7 @@ func (p *Phone) readdressEnd(now clock.Time, e *outgoingEnd) {
 		e.roundDeadline, e.isFirstRound = 0, false
 	default:
 		e.isAddressedByIdentity = true
+		p.visit.probeDirectory(now) // A group drops a box for a retired key without a refusal.
 		e.restart(now)
 	}
 }

@@ -333,12 +333,15 @@ func (g *registration) adoptBinding(now clock.Time, reply *signaling.Registratio
 		g.login.startTime = now
 	}
 	wasUnreachable := !g.phone.visit.isReachable() || g.binding.spineGroup != r.route.spineGroup
+	hasNewKeys := g.binding.spineGeneration != r.route.spineGeneration || g.binding.lighthouseGeneration != r.route.lighthouseGeneration
 	r.isCommitted, r.previous, g.binding, g.login.isSpineGroupCommitted = true, g.binding, r.route, true
 	r.timer = now.Add(g.phone.host.drawInterval(timing.FenceSchedule, 1))
 	g.version, g.heldVersion, g.tenure, g.login.isCommitted = reply.Version, reply.Version, reply.Tenure, true
 	g.phone.config.isSuperseded, g.hasLoggedOut, g.login.isFailingOver = false, false, false
 	if wasUnreachable {
 		g.phone.calls.resumeCalls(now)
+	} else if hasNewKeys {
+		g.phone.resumeEnds(now)
 	}
 }
 
