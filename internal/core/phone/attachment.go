@@ -186,6 +186,7 @@ func (v *portalConnections) closeAttachment(index int) {
 		v.recordAbandonedHandshake(a)
 	case a.isEstablished:
 		v.trackAttachment(a.session.ID, false)
+		v.phone.recordClosedAttachment(a)
 	}
 	a.sender.Clear(&v.phone.host.pool)
 	v.reportedLost &^= 1 << index

@@ -129,6 +129,7 @@ func (p *Phone) Login(now clock.Time, region topology.GroupID, takeover bool) er
 }
 
 func (p *Phone) startLogin(now clock.Time, region topology.GroupID, takeover bool) {
+	p.recordResume(now)
 	wasAttached := p.registration.state != StateOffline && p.visit.region == region
 	p.registration.refusalCount = 0
 	p.registration.expediteWake(now)
@@ -197,10 +198,11 @@ func (p *Phone) PowerOff() {
 		e.roundDeadline, e.isFirstRound = 0, false
 		p.markEndAsSaved(e)
 	}
+	p.visit.closeAttachments()
 	if h := p.registration.pushState; h != nil {
 		h.detachTimer = 0
+		clear(h.closedAttachments[:]) // The next incarnation has its predecessors from a record.
 	}
-	p.visit.closeAttachments()
 	p.logoutDeadline, p.registration.login.isShuttingDown = 0, false
 	p.registration.request, p.registration.resumption, p.registration.state = nil, resumption{}, StateOffline
 }

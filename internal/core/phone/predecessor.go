@@ -27,6 +27,14 @@ type predecessors struct {
 	exchanges [2]neighborExchange
 }
 
+// closedAttachment is one that this process has left, as after a freeze or a gap of coverage. It becomes a predecessor only if a push may have caused
+// its replacement, because a dishonest portal could otherwise test the earlier address of each roam.
+type closedAttachment struct {
+	secret access.DeliverySecret
+	// expiryTime is the latest end of its lease.
+	expiryTime clock.Time
+}
+
 // neighborExchange is the progress of the requests of the attachment with id.
 type neighborExchange struct {
 	id           access.AttachmentID
@@ -47,6 +55,42 @@ func (p *Phone) restorePredecessors(now clock.Time, saved *savedState, recordAge
 	if len(saved.predecessors) > 0 && (saved.tenure == 0 || recordAge <= timing.MaxLeaseDuration+timing.MaxRoundTrip) {
 		p.registration.pushState.predecessors = &predecessors{secrets: saved.predecessors, startTime: now}
 	}
+}
+
+func (p *Phone) recordClosedAttachment(a *attachment) {
+	if h := p.registration.pushState; h != nil {
+		copy(h.closedAttachments[1:], h.closedAttachments[:])
+		h.closedAttachments[0] = closedAttachment{a.deliverySecret, a.sendTime.Add(timing.MaxLeaseDuration + timing.MaxRoundTrip)}
+	}
+}
+
+// recordResume follows a login or a push. A driver reacts to a push with either.
+func (p *Phone) recordResume(now clock.Time) {
+	if h := p.registration.pushState; h != nil {
+		h.resumeTime = now
+	}
+}
+
+// adoptClosedAttachments makes them predecessors during the timing.MaxKeepaliveInterval after recordResume, in which the phone notices a lost portal.
+func (p *Phone) adoptClosedAttachments(now clock.Time) {
+	h := p.registration.pushState
+	if h == nil || h.resumeTime == 0 || now.Sub(h.resumeTime) >= timing.MaxKeepaliveInterval {
+		return
+	}
+	var secrets []access.DeliverySecret
+	for _, closed := range h.closedAttachments {
+		if now < closed.expiryTime {
+			secrets = append(secrets, closed.secret)
+		}
+	}
+	clear(h.closedAttachments[:])
+	if len(secrets) == 0 {
+		return
+	}
+	if h.predecessors != nil {
+		secrets = append(secrets, h.predecessors.secrets...)
+	}
+	h.predecessors = &predecessors{secrets: secrets[:min(len(secrets), maxPredecessorCount)], startTime: now}
 }
 
 // listPredecessors returns those of the next process. isFinal is the argument of encodeRecord.
@@ -94,6 +138,7 @@ func (v *portalConnections) getPredecessorTimer() clock.Time {
 }
 
 func (v *portalConnections) advancePredecessors(now clock.Time) {
+	v.phone.adoptClosedAttachments(now)
 	switch earlier := v.phone.findPredecessors(); {
 	case earlier == nil:
 	case now >= earlier.startTime.Add(timing.MaxLeaseDuration):

@@ -39,6 +39,9 @@ type pushState struct {
 	// detachTimer repeats the unconfirmed detaches. It is zero unless the phone is departing.
 	detachTimer  clock.Time
 	predecessors *predecessors
+	// closedAttachments holds the latest ones, the newest first. resumeTime is that of the latest login or push.
+	closedAttachments [4]closedAttachment
+	resumeTime        clock.Time
 	// recordedSecrets holds the delivery secrets of the attachments at the latest EventRecord.
 	recordedSecrets [2]access.DeliverySecret
 	// passAttachments holds those whose portals have answered a keepalive with access.Request.Pass.

@@ -133,6 +133,7 @@ func (p *Phone) mayCall() bool {
 // HandlePush reacts to a push message that reaches a running phone. The leader holds an invite that the
 // phone may have missed, and delivers it again at its next registration.
 func (p *Phone) HandlePush(now clock.Time) {
+	p.recordResume(now)
 	p.registration.login.isForCall, p.registration.refusalCount = false, 0
 	p.registration.expediteWake(now)
 	p.registration.resumeRequest(now)
