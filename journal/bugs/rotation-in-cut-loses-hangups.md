@@ -6,7 +6,7 @@
   One inside sent it to a retired key, and did not repeat it with the new directory.
   The core had also erased the keys of the region's bindings, whose phones waited for their next keepalive, and then for up to 30 s more.
 - **Fix.** A phone resumes its ends when their peer's home returns, and when a directory or a commit brings new keys. It checks its directory when a handle has expired.
-  A phone that a cut has stopped checks it a second after the repair, and registers at once if its keys have changed.
-- **Cost.** Up to two keepalives for each such phone at a repair. Its registration is background work, which the relays pace.
-- **Limit.** If the portals need more than a few seconds to fetch the update, a phone still learns of it only at its next keepalive.
+  A phone that a cut has stopped checks it at the repair, and registers at once if its keys have changed.
+- **Cost.** One keepalive for each such phone at a repair. Its registration is background work, which the relays pace.
+- **Limit.** If a portal announces the repair before it has the update, a phone still learns of that only at its next keepalive. A caller outside learns of the repair in the same way, within 64 s.
 - **Tests.** `TestHangupInACutArrivesAfterARotationInTheCore`, `TestGlobalMembersRingSoonAfterACutInWhichTheCoreHasRotatedItsKeys`.

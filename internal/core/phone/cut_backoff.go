@@ -117,7 +117,7 @@ func (c *call) resumeAfterRepair(now clock.Time, pacer *probePacer) {
 func (g *registration) resumeAfterRepair(now clock.Time) {
 	p := g.phone
 	if g.request == nil {
-		p.visit.expediteKeepalives(now.Add(timing.RepairDirectoryDelay))
+		p.visit.probeDirectory(now) // The core may have replaced its keys during the cut.
 	}
 	switch r := g.request; {
 	case r == nil || r.isPaused:

@@ -2,6 +2,7 @@ package phone
 
 import (
 	"slices"
+	"time"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
@@ -94,15 +95,22 @@ func (p *Phone) adoptDirectory(now clock.Time) {
 	if affectsAll {
 		p.resumeEnds(now) // Their boxes may have had retired keys.
 	}
-	if r := p.registration.request; r != nil && !r.isCommitted && (affectsAll || p.registration.hasStaleKeys(&r.route)) {
-		p.registration.restartRequest(now)
-	} else if p.registration.binding.attachments != 0 && (affectsAll || p.registration.hasStaleKeys(&p.registration.binding)) {
-		if !isUrgent && !p.registration.hasStaleKeys(&p.registration.binding) {
-			window = min(timing.MoveRefreshWindow, p.directory.HandleEpoch/4)
-		} else if p.visit.mayHaveMissedRetirement(now) {
-			window = 0
-		}
-		p.registration.scheduleRequest(now.Add(p.host.drawBetween(0, window)))
+	if g := &p.registration; g.request != nil && !g.request.isCommitted && (affectsAll || g.hasStaleKeys(&g.request.route)) {
+		g.restartRequest(now)
+	} else if g.binding.attachments != 0 && (affectsAll || g.hasStaleKeys(&g.binding)) {
+		g.scheduleRequest(now.Add(p.host.drawBetween(0, g.getRefreshWindow(now, isUrgent))))
+	}
+}
+
+// getRefreshWindow returns the time within which the phone replaces its binding after a new directory. isUrgent is the result of invalidatesHandles.
+func (g *registration) getRefreshWindow(now clock.Time, isUrgent bool) time.Duration {
+	switch limit := g.phone.directory.HandleEpoch / 4; {
+	case !isUrgent && !g.hasStaleKeys(&g.binding):
+		return min(timing.MoveRefreshWindow, limit)
+	case g.phone.visit.mayHaveMissedRetirement(now):
+		return 0
+	default:
+		return min(timing.KeyRefreshWindow, limit)
 	}
 }
 

@@ -34,9 +34,6 @@ const (
 	CutRetryInterval = 30 * time.Second
 	// RepairSpread bounds the random delay of such a message after that notice. A hang-up has no such delay.
 	RepairSpread = 30 * time.Second
-	// RepairDirectoryDelay is the time after the notice of a repair at which a phone asks its portals for their directory's version. They need
-	// a moment to fetch and activate an update from during the cut.
-	RepairDirectoryDelay = time.Second
 	// RepairDetectionTime covers the time from the repair of a region's border until its portals reach a spine.
 	RepairDetectionTime = LinkConnectTimeout + 3*HealthInterval
 	// RepairPacingInterval is the period at which a relay adjusts the rate of the waiting logins. It covers a round trip across an uplink.
