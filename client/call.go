@@ -57,6 +57,8 @@ type Call struct {
 	uncheckedMessage *queuedEvent
 	// isUnanswered is set for an incoming call until Answer.
 	isUnanswered bool
+	// keepsCallbackRequest is set by Ignore and ReportGone, whose local result is that of Reject.
+	keepsCallbackRequest bool
 	// isRingConfirmed is set by ConfirmRinging.
 	isRingConfirmed bool
 	// silenceChanged is closed and replaced when isPeerSilent changes.
@@ -200,7 +202,7 @@ func (c *Call) ConfirmRinging() error {
 }
 
 // Ignore ends a ringing incoming call without telling the caller, who gets OutcomeTimedOut.
-func (c *Call) Ignore() error { return c.runOperation((*phone.Phone).Ignore) }
+func (c *Call) Ignore() error { return c.endWithoutRejection((*phone.Phone).Ignore) }
 
 // Answer accepts a ringing incoming call with description, and waits until the caller confirms it. It
 // returns ErrCallEnded if the caller gave up first. If ctx ends first, it hangs up. Nothing else
@@ -237,7 +239,14 @@ func (c *Call) RejectMedia() error { return c.runOperation((*phone.Phone).Reject
 
 // ReportGone ends a ringing incoming call that nobody has declined, but whose ringing device has failed. The
 // caller gets OutcomeTimedOut with ReasonGone. The local result is that of Ignore.
-func (c *Call) ReportGone() error { return c.runOperation((*phone.Phone).ReportGone) }
+func (c *Call) ReportGone() error { return c.endWithoutRejection((*phone.Phone).ReportGone) }
+
+func (c *Call) endWithoutRejection(endCall func(*phone.Phone, clock.Time, phone.CallID) error) error {
+	return c.runOperation(func(core *phone.Phone, now clock.Time, id phone.CallID) error {
+		c.keepsCallbackRequest = true
+		return endCall(core, now, id)
+	})
+}
 
 // Cancel abandons an outgoing attempt. It returns ErrCallState if the call has connected meanwhile.
 func (c *Call) Cancel() error {

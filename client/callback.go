@@ -111,24 +111,24 @@ func (p *Phone) startCallbackRequest(now clock.Time, pending *callbackRequest, r
 
 // receipt is a phone's copy of its callback request, which only the hotline can read.
 type receipt struct {
-	data        []byte
+	hotline.Receipt
 	requestTime clock.Time
-	// sendTime is clock.Never while the receipt is in flight.
+	// sendTime is clock.Never while the receipt is in flight. backoff is the interval from which it was drawn.
 	sendTime clock.Time
-	interval time.Duration
+	backoff  time.Duration
 }
 
 // scheduleSend draws the time, so that it does not date the request.
 func (r *receipt) scheduleSend(now clock.Time) {
-	r.interval = min(max(2*r.interval, timing.MinReceiptInterval), timing.MaxReceiptInterval)
-	r.sendTime = now.Add(r.interval - rand.N(r.interval/2))
+	r.backoff = min(max(2*r.backoff, r.Interval, timing.MinReceiptInterval), timing.MaxReceiptInterval)
+	r.sendTime = now.Add(r.backoff - rand.N(r.backoff/2))
 }
 
 func (p *Phone) keepReceipt(now clock.Time, request *callbackRequest, data []byte) {
 	if p.hotline.receipts == nil {
 		p.hotline.receipts = map[Address]*receipt{}
 	}
-	p.hotline.receipts[request.address] = &receipt{data: bytes.Clone(data), requestTime: request.startTime}
+	p.hotline.receipts[request.address] = &receipt{Receipt: hotline.ParseReceipt(bytes.Clone(data)), requestTime: request.startTime}
 	p.hotline.receipts[request.address].scheduleSend(now)
 }
 
@@ -139,14 +139,15 @@ func (p *Phone) advanceReceipts(now clock.Time) {
 			continue
 		}
 		r.sendTime = clock.Never
-		_, err := p.startRequest(now, address, hotline.Message{Kind: hotline.KindCallbackReceipt, Data: r.data}, func(now clock.Time, reply hotline.Message, err error) {
-			switch r.scheduleSend(now); {
+		_, err := p.startRequest(now, address, hotline.Message{Kind: hotline.KindCallbackReceipt, Data: r.Data}, func(now clock.Time, reply hotline.Message, err error) {
+			switch {
 			case errors.Is(err, errNoVerdict) || p.hotline.receipts[address] != r:
 			case err == nil && reply.Verdict == hotline.VerdictAccepted:
-				r.data = bytes.Clone(reply.Data)
+				r.Receipt = hotline.ParseReceipt(bytes.Clone(reply.Data))
 			default:
 				delete(p.hotline.receipts, address)
 			}
+			r.scheduleSend(now)
 		})
 		if err != nil {
 			r.scheduleSend(now)

@@ -126,7 +126,7 @@ func (c *Call) setResult(result Result) {
 	if c.result, c.invitation = result, nil; !c.peer.Hotline.IsZero() {
 		c.recordReferredResult()
 	}
-	if c.isCallback && result.Reason == ReasonDeclined {
+	if c.isCallback && result.Reason == ReasonDeclined && !c.keepsCallbackRequest {
 		c.phone.endCallbackRequests(c.peer.Address, c.ringTime)
 	}
 	close(c.decided)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +15,8 @@ import (
 
 // ErrNotHotline means that a request for a hotline has reached an ordinary phone.
 var ErrNotHotline = errors.New("the address is not that of a hotline")
+
+var errProbeFailed = errors.New("the probe has ended without a response of the network")
 
 // hotlineState is a phone's state as a caller and an operator of hotlines. See journal/hotline.md.
 type hotlineState struct {
@@ -37,9 +40,46 @@ func (p *Phone) CreateReferral(operator Address, note [16]byte) (referral []byte
 	return referral, err
 }
 
+// ProbeOperator sends operator an attempt that its phone ignores, but that wakes a sleeping one. It reports whether that member's
+// lighthouses have taken the attempt, which takes 11 s if they are down. After an error their state is unknown.
+func (p *Phone) ProbeOperator(ctx context.Context, operator Address) (isDelivered bool, err error) {
+	var id phone.CallID
+	var reason phone.Reason
+	err = p.runStep(func(now clock.Time) error {
+		referral, err := p.core.CreateReferral(operator.value, hotline.Note{}.Encode()) // No referral with the serial zero rings.
+		if err != nil {
+			return err
+		}
+		attempt := phone.Attempt{Callee: new(p.store.profile.getPrivateKey()).GetID(), Referral: referral, Timeout: timing.HotlineRequestTimeout}
+		id, err = p.startAuxiliaryAttempt(now, attempt, func(_ clock.Time, event *phone.Event) { reason = event.Reason })
+		return err
+	})
+	if err != nil {
+		return false, err
+	}
+	p.waitWhilePending(ctx, timing.HotlineRequestTimeout, func(clock.Time) bool { return p.hotline.attempts[id] != nil && !p.core.HasInviteReceipt(id) })
+	err = p.runStep(func(now clock.Time) error {
+		if isDelivered = p.core.HasInviteReceipt(id); !isDelivered && reason != phone.ReasonUnavailable {
+			err = errProbeFailed
+		}
+		_ = p.core.Hangup(now, id) // It fails for an attempt that has an outcome.
+		return err
+	})
+	return isDelivered, err
+}
+
 // DeriveKey returns a secret for purpose, which is the same on every device of the identity and reveals nothing about its key.
 func (p *Profile) DeriveKey(purpose string) [32]byte {
 	return (*crypt.Key)(p.privateKey[:]).Derive("application key", []byte(purpose))
+}
+
+func adaptAdmission(admitCall func(Peer, []byte, bool) bool) func(phone.Caller, []byte, bool) bool {
+	if admitCall == nil {
+		return nil
+	}
+	return func(caller phone.Caller, description []byte, hasSpareQuota bool) bool {
+		return admitCall(newPeer(caller), description, hasSpareQuota)
+	}
 }
 
 // startAuxiliaryAttempt starts an attempt that the application does not see.
@@ -103,6 +143,9 @@ func (p *Phone) saveAcknowledgedVersion() {
 
 func (p *Phone) getHotlineTimer(now clock.Time) clock.Time {
 	next := clock.Never
+	if retryTime := p.hotline.operator.retryTime; retryTime > now {
+		next = retryTime
+	}
 	for _, call := range p.hotline.queuedCalls {
 		if call.queue.rejoinTime > now {
 			next = min(next, call.queue.rejoinTime)
@@ -113,6 +156,9 @@ func (p *Phone) getHotlineTimer(now clock.Time) clock.Time {
 
 // errNoVerdict means that a request may or may not have reached the hotline, and can be repeated.
 var errNoVerdict = errors.New("the hotline does not respond")
+
+// errRequestOverload is the errNoVerdict of ReasonOverload.
+var errRequestOverload = fmt.Errorf("%w: %s", errNoVerdict, ReasonOverload)
 
 // startRequest sends request as an invite, and passes its answer, which is a verdict, to handleVerdict.
 func (p *Phone) startRequest(now clock.Time, address Address, request hotline.Message, handleVerdict func(clock.Time, hotline.Message, error)) (phone.CallID, error) {
@@ -127,6 +173,8 @@ func (p *Phone) startRequest(now clock.Time, address Address, request hotline.Me
 			handleVerdict(now, reply, nil)
 		case event.Outcome == phone.OutcomeConnected || event.Reason == phone.ReasonUnsupportedMedia || address.value.ID == new(p.store.profile.getPrivateKey()).GetID():
 			handleVerdict(now, hotline.Message{}, ErrNotHotline)
+		case event.Reason == phone.ReasonOverload:
+			handleVerdict(now, hotline.Message{}, errRequestOverload)
 		default:
 			handleVerdict(now, hotline.Message{}, fmt.Errorf("%w: %s", errNoVerdict, event.Reason))
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/core/phone/lifecycle"
@@ -159,7 +160,7 @@ func (p *Phone) screenReferral(caller *phone.Caller, screening phone.Screening) 
 	switch {
 	case serial <= saved.LastSerial: // A response would show an earlier caller that the phone is on.
 		return phone.ScreeningIgnore
-	case saved.State != OperatorAvailable:
+	case saved.State != OperatorAvailable || p.hotline.operator.isLoggingOut:
 		return phone.ScreeningBusy
 	case screening == phone.ScreeningIgnore || p.hotline.operator.hasDeclined(hotline.ParseNote(caller.Referral.Note).Key, newPeer(*caller).Address):
 		return phone.ScreeningRefuse
@@ -246,7 +247,9 @@ func (p *Phone) advanceOperator(now clock.Time) {
 func (p *Phone) handleReportVerdict(now clock.Time, report hotline.Report, verdict hotline.Verdict, err error) {
 	saved, o := p.store.state.Operator, &p.hotline.operator
 	if errors.Is(err, errNoVerdict) {
-		o.retryTime = now.Add(timing.QueueRetryInterval)
+		if o.retryTime = now.Add(timing.QueueRetryInterval); errors.Is(err, errRequestOverload) {
+			o.retryTime = now.Add(timing.RefusedReportRetryInterval)
+		}
 		return
 	}
 	if err == nil && verdict != hotline.VerdictAccepted {
@@ -280,21 +283,32 @@ func (p *Phone) startClosingReport(now clock.Time) {
 	o.isReporting, o.refreshTime = err == nil, 0
 }
 
-// reportLogout tells the hotline of an awake operator to send no caller, and waits briefly for its confirmation. It reports whether
-// it has set isLoggingOut.
+// reportLogout tells an operator's hotline to send no caller, and waits briefly for its confirmation. It first wakes a sleeping phone, for
+// at most half of the time that ctx has left. It reports whether it has set isLoggingOut.
 func (p *Phone) reportLogout(ctx context.Context) (hasReported bool) {
-	o := &p.hotline.operator
+	o, wakeTimeout := &p.hotline.operator, timing.LogoutWakeTimeout
+	if deadline, exists := ctx.Deadline(); exists {
+		wakeTimeout = min(wakeTimeout, time.Until(deadline)/2-timing.CloseTimeout)
+	}
 	_ = p.runStep(func(now clock.Time) error { // The logout reports a closed phone.
-		if hasReported = presences[p.store.state.Operator.State] != hotline.PresenceSignedOut && p.getState() == lifecycle.StateOnline; hasReported {
-			saved := p.store.state.Operator
-			o.isLoggingOut, saved.IsConfirmed = true, false // The hotline will have another state until the next report.
+		saved := p.store.state.Operator
+		mayWake := wakeTimeout > 0 && ctx.Err() == nil && p.options.PreviewCall == nil
+		if presences[saved.State] != hotline.PresenceSignedOut && (p.getState() == lifecycle.StateOnline || mayWake && p.lifecycle.Wake(now)) {
+			hasReported, o.isLoggingOut, saved.IsConfirmed = true, true, false // The hotline will have another state until the next report.
 			p.saveOperator(saved)
+		}
+		return nil
+	})
+	if !hasReported {
+		return false
+	}
+	p.waitWhilePending(ctx, wakeTimeout, func(clock.Time) bool { return p.lifecycle.IsWaking() && o.isLoggingOut })
+	_ = p.runStep(func(now clock.Time) error { // As above.
+		if o.isLoggingOut {
 			p.startClosingReport(now)
 		}
 		return nil
 	})
-	if hasReported {
-		p.waitWhilePending(ctx, timing.CloseTimeout, func(clock.Time) bool { return o.isReporting && o.isLoggingOut })
-	}
-	return hasReported
+	p.waitWhilePending(ctx, timing.CloseTimeout, func(clock.Time) bool { return o.isReporting && o.isLoggingOut })
+	return true
 }

@@ -53,6 +53,10 @@ type Options struct {
 	// ServesHotline passes the requests of a hotline's operators, callers and standby to Incoming. Only `mist hotline` can answer
 	// them, so any other phone refuses them without a ring. See journal/hotline.md.
 	ServesHotline bool
+	// AdmitHotlineCall, if set, is that command's admission. It is called once for each call that ScreenCall lets ring, whose caller gets
+	// OutcomeBusy unless it returns true. description may be incomplete. hasSpareQuota is false while the phone's calls need its quota of frames.
+	// It must return quickly, and must not use the Phone.
+	AdmitHotlineCall func(caller Peer, description []byte, hasSpareQuota bool) bool
 	// Region restricts the phone to the listed portals of the named region, and those of its portal links. Empty means the nearest region.
 	Region string
 	// UnlistedOnly keeps the phone from contacting any listed portal, which would show the access network that it uses mist. It is off
@@ -161,6 +165,7 @@ func newPhone(store *store, certificate identity.Certificate, options Options, e
 		UsesWebSocket:       func(*phone.Phone) bool { return p.route.Kind == transport.WebSocket },
 		IsPortalProbed:      p.isPortalProbed,
 		ScreenCaller:        p.screenCaller,
+		AdmitCall:           adaptAdmission(options.AdmitHotlineCall),
 		GetReferrer:         p.getReferrer,
 		NeedsDirectory:      p.needsDirectory,
 		ReloadCertificate:   p.reloadCertificate,

@@ -184,6 +184,8 @@ func (c *Call) handleHotlineMessage(now clock.Time, message hotline.Message) {
 		c.endInQueue(now, OutcomeBusy, ReasonQueueFull)
 	case message.Kind == hotline.KindVerdict && message.Verdict == hotline.VerdictExpired:
 		c.endInQueue(now, OutcomeTimedOut, ReasonQueueTimeout)
+	case message.Kind == hotline.KindVerdict && message.Verdict == hotline.VerdictUnsupportedMedia:
+		c.endInQueue(now, OutcomeRejected, ReasonUnsupportedMedia)
 	case message.Kind == hotline.KindVerdict && message.Verdict != hotline.VerdictAccepted || q.position == 0:
 		c.endInQueue(now, OutcomeBusy, ReasonHotlineClosed)
 	}
@@ -216,6 +218,9 @@ func (c *Call) handleOperatorEvent(now clock.Time, event *phone.Event) {
 		return
 	}
 	c.queue.attempt = nil
+	if event.Reason == phone.ReasonUnsupportedMedia {
+		c.sendToHotline(now, hotline.Message{Kind: hotline.KindMediaRejection, Serial: attempt.serial})
+	}
 	if event.Outcome != phone.OutcomeConnected {
 		c.sendToHotline(now, hotline.Message{Kind: hotline.KindResult, Serial: attempt.serial, Result: attempt.classifyFailure(event.Reason)})
 		return

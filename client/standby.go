@@ -28,6 +28,13 @@ func (p *Phone) CheckRegistration(ctx context.Context) error {
 	return waitForSignal(ctx, registered)
 }
 
+// GetRegistrationVersion returns a number that rises with each takeover of the identity, whatever the devices' clocks show.
+func (p *Phone) GetRegistrationVersion() uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.core.GetHeldVersion()
+}
+
 // IsCutOffFrom reports whether the phone is online, and its portals have told that a cut separates it from the home of address.
 func (p *Phone) IsCutOffFrom(address Address) bool {
 	p.mutex.Lock()

@@ -1,103 +1,19 @@
 package hotline
 
 import (
-	"context"
-	"encoding/json"
+	"crypto/rand"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/client"
-	"github.com/vanterra/mist/internal/app/hotline"
-	"github.com/vanterra/mist/internal/app/hotline/queue"
 	"github.com/vanterra/mist/internal/lab/cluster"
 	protocol "github.com/vanterra/mist/internal/protocol/hotline"
 	"github.com/vanterra/mist/internal/testutil/clustertest"
 	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
-
-func (i *instance) requireQueueStatus(timeout time.Duration, message string, condition func(*queue.Status) bool) {
-	require.Eventually(i.fixture.tb, func() bool {
-		var status hotline.Status
-		return json.Unmarshal(i.runStatusCommand("--json"), &status) == nil && status.Queue != nil && condition(status.Queue)
-	}, timeout, 500*time.Millisecond, message)
-}
-
-func isClosed(status *queue.Status) bool { return !status.IsOpen }
-
-func TestOperatorWhoseGroupIsDownClosesTheHotline(t *testing.T) {
-	clustertest.SkipIfShort(t)
-	t.Parallel()
-	knownissue.ExpectFailure(t, "the hotline stays open", func(t *testing.T) {
-		t.Helper()
-		f := newFixture(t, clustertest.Start(t, cluster.Options{Topology: "small"}))
-		profile, lighthouses := f.newProfileInOtherGroup()
-		f.listOperators(profile)
-		operator, server, ctx := localphonetest.StartPhone(t, profile, client.Options{}), f.serve(), localphonetest.NewContext(t)
-		require.NoError(t, operator.Login(ctx))
-		require.NoError(t, operator.SetOperatorState(ctx, f.address, client.OperatorAvailable))
-		caller := f.logIn("Caller")
-		for f.getLighthouseGroup(caller.Profile) != f.getLighthouseGroup(f.profile) {
-			caller = f.logIn("Caller")
-		}
-		f.network.Kill(lighthouses...)
-		f.dial(caller, "offer", client.DialOptions{})
-		server.requireQueueStatus(30*time.Second, "the hotline stays open", isClosed)
-	})
-}
-
-func TestOperatorWhoLogsOutWhileAsleepClosesTheHotline(t *testing.T) {
-	clustertest.SkipIfShort(t)
-	t.Parallel()
-	knownissue.ExpectFailure(t, "the hotline stays open", func(t *testing.T) {
-		t.Helper()
-		f, suspendPhone := startPushFixture(t)
-		operator, server, ctx := f.addOperators(1)[0], f.serve(), localphonetest.NewContext(t)
-		f.setState(client.OperatorAvailable, operator)
-		require.NoError(t, suspendPhone(ctx, operator))
-		require.NoError(t, operator.Logout(ctx))
-		server.requireQueueStatus(5*time.Second, "the hotline stays open", isClosed)
-	})
-}
-
-func TestOperatorWhoSuspendsDuringALongOutageIsFreeAfterIt(t *testing.T) {
-	clustertest.SkipIfShort(t)
-	t.Parallel()
-	knownissue.ExpectFailure(t, "the operator is not free", func(t *testing.T) {
-		t.Helper()
-		f, suspendPhone := startPushFixture(t)
-		operator, server := f.addOperators(1)[0], f.serve()
-		f.setState(client.OperatorAvailable, operator)
-		call := f.dial(f.logIn("Caller"), "offer", client.DialOptions{})
-		answered := answerNext(t, operator, call, "offer")
-		server.waitForStatus(func(s hotline.Status) bool { return s.Counters.AnsweredCount == 1 })
-		require.Zero(t, server.Stop())
-		hangUp(t, answered, call)
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-		defer cancel()
-		require.NoError(t, suspendPhone(ctx, operator))
-		server.start()
-		server.WaitForLine("Hotline ready")
-		server.requireQueueStatus(5*time.Second, "the operator is not free", func(s *queue.Status) bool { return s.OperatorCounts[queue.OperatorFree] == 1 })
-	})
-}
-
-func TestCallFailsIfEveryOperatorRejectsItsMedia(t *testing.T) {
-	clustertest.SkipIfShort(t)
-	t.Parallel()
-	knownissue.ExpectFailure(t, "the caller still waits", func(t *testing.T) {
-		t.Helper()
-		f := newFixture(t, clustertest.Start(t, cluster.Options{}))
-		operator := f.addOperators(1)[0]
-		f.serve()
-		f.setState(client.OperatorAvailable, operator)
-		call := f.dial(f.logIn("Caller"), "offer", client.DialOptions{})
-		require.NoError(t, localphonetest.Receive(t, operator.Incoming()).RejectMedia())
-		require.Eventually(t, func() bool { return call.GetResult().Outcome != "" }, 5*time.Second, 50*time.Millisecond, "the caller still waits")
-	})
-}
 
 func TestReferralsToAPhoneThatIsOffCountAsNoDroppedCalls(t *testing.T) {
 	clustertest.SkipIfShort(t)
@@ -137,5 +53,26 @@ func TestReferralsToAPhoneThatIsOffCountAsNoDroppedCalls(t *testing.T) {
 			status, _ := restarted.GetStatus()
 			return status.DroppedCallCount > 0
 		}, 30*time.Second, 50*time.Millisecond, "the phone reports dropped calls")
+	})
+}
+
+func TestBurstOfCallersWithLargeOffersIsAdmitted(t *testing.T) {
+	clustertest.SkipIfShort(t)
+	t.Parallel()
+	knownissue.ExpectFailure(t, "a caller has no position", func(t *testing.T) {
+		t.Helper()
+		f := newFixture(t, clustertest.Start(t, cluster.Options{}))
+		operators, callers, offer := f.addOperators(1), f.logInMany("caller", 120), make([]byte, 6000)
+		f.serve()
+		f.setState(client.OperatorPaused, operators...)
+		rand.Read(offer)
+		var calls []*client.Call
+		for _, caller := range callers {
+			calls = append(calls, f.dial(caller, string(offer), client.DialOptions{Timeout: 20 * time.Second}))
+			<-time.After(5 * time.Millisecond)
+		}
+		for _, call := range calls {
+			require.Positive(t, waitForFirstStatus(call).Position, "a caller has no position")
+		}
 	})
 }

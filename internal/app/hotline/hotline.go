@@ -70,10 +70,12 @@ type Hotline struct {
 	standbyPhone *client.Phone
 	keys         keys
 	joinPacer    *rate.Limiter
-	// operators is sorted. Neither they nor lastStandby wait for joinPacer.
+	// operators is sorted. No block applies to them or to lastStandby.
 	operators   atomic.Pointer[[]string]
 	lastStandby atomic.Pointer[client.Address]
-	policy      policy
+	// callbackEffects holds the *queue.Effect of each callback that rings or whose member may be dialing, by address.
+	callbackEffects sync.Map
+	policy          policy
 
 	// mutex guards the fields below. It is never held during a call of the SDK.
 	mutex sync.Mutex
@@ -108,6 +110,7 @@ func Open(config Config, operators []string) (*Hotline, error) {
 	h.SetOperators(operators)
 	options := h.getPhoneOptions()
 	options.MaxCalls, options.ServesHotline, options.ScreenCall = uint16(config.MaxWaiting+spareCallCount), true, h.screenCall
+	options.AdmitHotlineCall = h.admitCall
 	var err error
 	if h.phone, err = client.Start(config.Profile, options); err != nil {
 		return nil, err
@@ -140,10 +143,9 @@ func (h *Hotline) SetOperators(addresses []string) {
 	}
 }
 
-// screenCall defers the callers for whose claims the phone's quota has no room. They repeat their invites.
+// screenCall applies the blocks and the rule for withheld callers.
 func (h *Hotline) screenCall(caller client.Peer) client.Verdict {
-	_, isOperator := slices.BinarySearch(*h.operators.Load(), caller.Address.String())
-	if standby := h.lastStandby.Load(); isOperator || standby != nil && *standby == caller.Address {
+	if standby := h.lastStandby.Load(); h.isOperator(caller) || standby != nil && *standby == caller.Address {
 		return client.VerdictRing
 	}
 	switch book := h.config.Contacts.GetBook(); {
@@ -151,8 +153,6 @@ func (h *Hotline) screenCall(caller client.Peer) client.Verdict {
 		return client.VerdictReject
 	case caller.IsWithheld && book.IgnoresWithheld() || !caller.IsWithheld && book.IsBlocked(caller.Address):
 		return client.VerdictIgnore
-	case h.joinPacer.Tokens() < -maxUnansweredJoins:
-		return client.VerdictDefer
 	default:
 		return client.VerdictRing
 	}
@@ -237,10 +237,11 @@ func (h *Hotline) logIn(ctx context.Context, goroutines *sync.WaitGroup) (earlyC
 
 // setRole creates or discards the queue.
 func (h *Hotline) setRole(role Role) {
+	tenure := h.phone.GetRegistrationVersion()
 	h.mutex.Lock()
 	h.role, h.queue = role, nil
 	if role == RoleActive {
-		h.queue = queue.New(time.Now(), h.config.Config, h.table, *h.operators.Load(), &h.counters, rand.Int64())
+		h.queue = queue.New(time.Now(), h.config.Config, h.table, *h.operators.Load(), &h.counters, rand.Int64(), tenure)
 		h.queue.SetBlocks(h.isBlocked)
 		h.reachableTime = time.Now()
 	}

@@ -101,9 +101,12 @@ func (t *term) updateQueue(update func(now time.Time)) {
 	update(time.Now())
 	t.publishChanges(t.queue.TakeChanges())
 	for _, effect := range t.queue.TakeEffects() {
-		if effect.Kind == queue.EffectCallback {
+		switch effect.Kind {
+		case queue.EffectCallback:
 			t.goroutines.Go(func() { t.callBack(effect) })
-		} else {
+		case queue.EffectProbe:
+			t.goroutines.Go(func() { t.probeOperator(effect.Address) })
+		default:
 			t.sessions[effect.Session].addEffect(effect)
 		}
 	}
@@ -117,17 +120,13 @@ func (t *term) handleCall(call *client.Call) {
 	}
 	description, verdict := call.GetPeerDescription(), hotline.VerdictRefused
 	request := hotline.Parse(description)
-	var answerDelay time.Duration
 	var callback queue.CallbackRecord
 	t.recordReachability()
-	if request.Kind != hotline.KindReport {
-		answerDelay = t.joinPacer.Reserve().Delay()
-	}
 	switch {
 	case call.GetEndReason() != "":
 		return
 	case !hotline.IsMessage(description) || request.Kind == hotline.KindRejoin:
-		t.startSession(call, address, t.keys.openTicket(request.Ticket), answerDelay)
+		t.startSession(call, address, t.keys.openTicket(request.Ticket), t.joinPacer.Reserve().Delay())
 		return
 	case request.Kind == hotline.KindStandby && t.keys.isStandbyProof(request.Data, address):
 		t.goroutines.Go(func() { t.serveStandby(call) })
@@ -135,6 +134,7 @@ func (t *term) handleCall(call *client.Call) {
 	case request.Kind == hotline.KindReport:
 		t.updateQueue(func(now time.Time) { verdict = t.queue.HandleReport(now, address, request.Report) })
 	case request.Kind == hotline.KindCallbackRequest:
+		t.joinPacer.Reserve() // It limits the holders of tickets, whom admitCall prefers.
 		t.updateQueue(func(now time.Time) {
 			callback, verdict = t.queue.RequestCallback(now, address, t.keys.openTicket(request.Ticket))
 		})
@@ -145,7 +145,9 @@ func (t *term) handleCall(call *client.Call) {
 	}
 	answer := hotline.Message{Kind: hotline.KindVerdict, Verdict: verdict}
 	if verdict == hotline.VerdictAccepted && len(request.Data) > 0 {
-		answer.Data = t.keys.sealReceipt(callback)
+		t.updateQueue(func(time.Time) {
+			answer.Data = hotline.Receipt{Interval: timing.GetReceiptInterval(t.queue.CountCallbacks()), Data: t.keys.sealReceipt(callback)}.Encode()
+		})
 	}
 	t.goroutines.Go(func() {
 		// A failed storage stops no calls: a report applies anyway, and only a new presence has to be repeated until it is durable.
@@ -176,7 +178,23 @@ func (t *term) closeCall(call *client.Call) {
 	}
 }
 
+func (t *term) probeOperator(operator string) {
+	result := queue.ProbeInconclusive
+	address, _ := client.ParseAddress(operator) // ProbeOperator refuses the zero address.
+	if isDelivered, err := t.phone.ProbeOperator(t.ctx, address); isDelivered {
+		result = queue.ProbeDelivered
+	} else if err == nil {
+		result = queue.ProbeGroupDown
+	}
+	if t.ctx.Err() == nil {
+		t.updateQueue(func(now time.Time) { t.queue.HandleProbeResult(now, operator, result) })
+	}
+}
+
 func (t *term) callBack(effect queue.Effect) {
+	t.callbackEffects.Store(effect.Address, &effect)
+	defer t.callbackEffects.CompareAndDelete(effect.Address, &effect)
+	defer sleep(t.ctx, timing.CallbackDialTimeout)
 	result := queue.CallbackNetworkFailure
 	address, _ := client.ParseAddress(effect.Address) // Dial refuses the zero address.
 	call, err := t.phone.Dial(t.ctx, address, hotline.Message{Kind: hotline.KindCallback}.Encode(), client.DialOptions{Timeout: timing.CallbackRingTimeout})

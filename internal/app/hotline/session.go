@@ -39,8 +39,9 @@ func (t *term) startSession(call *client.Call, address string, ticketKey hotline
 	})
 	t.goroutines.Go(func() {
 		t.sendEffects(s, answerDelay)
+		hasLeft := s.hasCallerLeft()
 		t.updateQueue(func(now time.Time) {
-			t.queue.Leave(now, s.id, s.hasCallerLeft())
+			t.queue.Leave(now, s.id, hasLeft)
 			delete(t.sessions, s.id)
 		})
 		t.closeCall(call)
@@ -136,6 +137,8 @@ func (t *term) receiveMessages(s *session) {
 		switch message := hotline.Parse(data); message.Kind {
 		case hotline.KindDialing:
 			t.updateQueue(func(now time.Time) { t.queue.HandleDialing(now, s.id, message.Serial) })
+		case hotline.KindMediaRejection:
+			t.updateQueue(func(time.Time) { t.queue.HandleMediaRejection(s.id, message.Serial) })
 		case hotline.KindResult:
 			t.updateQueue(func(now time.Time) { t.queue.HandleResult(now, s.id, message.Serial, message.Result) })
 		default:

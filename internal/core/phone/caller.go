@@ -168,13 +168,19 @@ func (c *call) selectInviteMode() {
 
 // getLocalRefusal returns why the attempt is busy without any transmission or public-key operation.
 func (t *callTable) getLocalRefusal(now clock.Time, attempt *Attempt, isAdmitted bool) Reason {
-	if attempt.Callee == t.phone.config.PrivateKey.GetID() {
+	if attempt.Callee == t.phone.config.PrivateKey.GetID() && attempt.referral == nil {
 		return ReasonCalleeBusy
 	}
 	if throttle := t.phone.visit.getThrottle(now); throttle > 0 && !isAdmitted && t.phone.host.config.Random.IntN(math.MaxUint8) < int(throttle) {
 		return ReasonOverload
 	}
 	return ReasonNone
+}
+
+// HasInviteReceipt reports whether an attempt has had no response of its callee, whose leader holds its invite.
+func (p *Phone) HasInviteReceipt(id CallID) bool {
+	c, err := p.calls.findActiveCall(id, stateInviting)
+	return err == nil && c.invite.hasReceipt
 }
 
 // Cancel abandons an attempt that has no outcome yet.

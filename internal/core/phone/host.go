@@ -36,6 +36,9 @@ type HostConfig struct {
 	// ScreenCaller, if set, screens each authenticated invite before it draws any response, again before it rings or is
 	// reported, and the peer of an ended call before a late message does.
 	ScreenCaller func(phone *Phone, caller Caller) Screening
+	// AdmitCall, if set, decides once on each invite that would ring, and the caller gets OutcomeBusy unless it returns true. description
+	// may be incomplete. hasSpareQuota is false while the phone's frames approach its quota. A host with it must have only one phone.
+	AdmitCall func(caller Caller, description []byte, hasSpareQuota bool) bool
 	// GetReferrer, if set, returns the member whose referrals the phone accepts. ScreenCaller must refuse a referral's second use.
 	GetReferrer func() (referrer identity.Address, exists bool)
 	// NeedsDirectory, if set, reports whether the description of an invite that was complete at firstTime must wait for a
@@ -98,6 +101,8 @@ type Host struct {
 	// Adjacent layers alternate between two buffers. The inbound pair is separate, because a handler
 	// sends while it still reads the message that it handles.
 	inbound, outbound [2]buffer
+	// quotaUsage is empty without HostConfig.AdmitCall.
+	quotaUsage quotaUsage
 }
 
 // NewHost returns a Host without phones.

@@ -49,6 +49,9 @@ func (t *callTable) advanceInbox(now clock.Time) {
 	if t.inboxRequest == nil {
 		t.inboxRequest = &inboxRequest{submission: t.incoming.StartRequest(drawNonzero[uint32](p.host.config.Random))}
 		t.nextInboxRequestTime = now.Add(timing.InboxRequestInterval)
+		if p.host.quotaUsage.countFrames(now) >= maxInboxFrameCount {
+			t.nextInboxRequestTime = now.Add(timing.LoadedInboxRequestInterval)
+		}
 		t.rejectionDrainTime = max(t.rejectionDrainTime, now).Add(timing.RejectionInterval) // It shares the quota of the rejections.
 	}
 	r := t.inboxRequest

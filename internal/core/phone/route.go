@@ -46,6 +46,9 @@ func (r *route) removeAttachment(index int) {
 // Its body may be in outbound[1].
 func (g *registration) sendSubmission(now clock.Time, via path, submission *signaling.Submission) {
 	host, buffers, class := g.phone.host, &g.phone.host.outbound, submission.Kind.GetClass()
+	if class == wire.ClassInCall && host.config.AdmitCall != nil {
+		host.quotaUsage.recordFrame(now)
+	}
 	plaintext := host.observeLayer(submission.Append(buffers[0][:0]))
 	envelope := signaling.Envelope{Kind: signaling.EnvelopeCall, Sender: g.binding.sender}
 	if frame := (wire.Up{Flags: via.flags, Priority: via.priority}); frame.MayOmitRoute(class) {

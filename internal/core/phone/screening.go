@@ -40,7 +40,7 @@ func (t *callTable) decideInvite(now clock.Time, attempt *incomingAttempt, isGra
 	case invite.delivery.State > signaling.RecordPending && !t.incoming.IsOwnClaim(&invite.delivery):
 		// The process that has claimed or released the record has lost its tenure, so nothing else tells the caller.
 		t.refuseInvite(now, attempt, recordGone)
-	case screening == ScreeningBusy:
+	case screening == ScreeningBusy || !p.host.admitCall(now, invite):
 		t.refuseInvite(now, attempt, recordBusy)
 	case crossed != nil && crossed.claimPriorityOver(now, attempt.ID):
 	case crossed == nil && t.isFull():

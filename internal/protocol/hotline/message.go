@@ -26,7 +26,7 @@ const (
 	// KindDialing and KindResult are a caller's messages about a referral: Serial, and Result.
 	KindDialing
 	KindResult
-	// KindVerdict ends any exchange: Verdict, and in Data a callback's receipt, or for a standby the address of the sender's standby profile.
+	// KindVerdict ends any exchange: Verdict, and in Data a callback's Receipt, or for a standby the address of the sender's standby profile.
 	KindVerdict
 	// KindReport is the invite of an operator: Presence, IsBusy, Serial and AnsweredKey.
 	KindReport
@@ -36,8 +36,10 @@ const (
 	KindCallback
 	// KindStandby is the invite of a standby: Data, which proves that it has the hotline's key.
 	KindStandby
-	// KindCallbackReceipt is the invite of a member who returns the receipt of its callback request: Data.
+	// KindCallbackReceipt is the invite of a member who returns the receipt of its callback request: Data, which is Receipt.Data.
 	KindCallbackReceipt
+	// KindMediaRejection precedes a caller's ResultDeclined if the operator cannot use its offer: Serial.
+	KindMediaRejection
 	kindCount
 )
 
@@ -61,6 +63,8 @@ const (
 	VerdictExpired
 	// VerdictRefused is for a member who is no operator or standby, and for a request that needs a caller ID.
 	VerdictRefused
+	// VerdictUnsupportedMedia follows a KindMediaRejection for each operator.
+	VerdictUnsupportedMedia
 )
 
 // Result is why a referral did not connect.
@@ -123,7 +127,7 @@ func (m *Message) transcode(c *codec.Codec) {
 		codec.Uint64(c, &m.Serial)
 		c.Milliseconds(&m.RingTimeout)
 		c.Rest(&m.Data)
-	case KindDialing, KindResult:
+	case KindDialing, KindResult, KindMediaRejection:
 		codec.Uint64(c, &m.Serial)
 		codec.Uint8(c, &m.Result)
 	case KindVerdict:
@@ -155,6 +159,29 @@ func Parse(data []byte) (m Message) {
 		return Message{}
 	}
 	return m
+}
+
+// Receipt is a phone's copy of its callback request.
+type Receipt struct {
+	// Interval is the least interval at which the phone returns Data, which only the hotline can read.
+	Interval time.Duration
+	Data     []byte
+}
+
+func (r *Receipt) transcode(c *codec.Codec) {
+	c.Milliseconds(&r.Interval)
+	c.Rest(&r.Data)
+}
+
+// Encode returns the encoding of r.
+func (r Receipt) Encode() []byte { return codec.Append(nil, func(c *codec.Codec) { r.transcode(c) }) }
+
+// ParseReceipt returns the zero Receipt unless data is a valid one. The result aliases data.
+func ParseReceipt(data []byte) (r Receipt) {
+	if !codec.Parse(data, func(c *codec.Codec) { r.transcode(c) }) {
+		return Receipt{}
+	}
+	return r
 }
 
 // Note is what a referral tells its operator.

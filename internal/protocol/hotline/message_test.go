@@ -18,6 +18,7 @@ var sampleMessages = []Message{
 	{Kind: KindCallback},
 	{Kind: KindStandby, Data: []byte("proof")},
 	{Kind: KindCallbackReceipt, Data: []byte("receipt")},
+	{Kind: KindMediaRejection, Serial: 1},
 }
 
 func TestMessagesRoundTrip(t *testing.T) {
@@ -28,6 +29,8 @@ func TestMessagesRoundTrip(t *testing.T) {
 	require.Equal(t, "\x00mist/hotline\x01\x05\x02", string(sampleMessages[4].Encode()))
 	require.Zero(t, Parse([]byte("v=0")))
 	require.Equal(t, Note{1, 2}, ParseNote(Note{1, 2}.Encode()))
+	receipt := Receipt{time.Minute, []byte("receipt")}
+	require.Equal(t, receipt, ParseReceipt(receipt.Encode()))
 }
 
 func FuzzParse(f *testing.F) {
@@ -37,6 +40,9 @@ func FuzzParse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if message := Parse(data); message.Kind != 0 {
 			require.Equal(t, data, message.Encode())
+		}
+		if receipt := ParseReceipt(data); receipt.Interval != 0 {
+			require.Equal(t, data, receipt.Encode())
 		}
 	})
 }

@@ -13,11 +13,16 @@ const (
 	QueueAbsenceTimeout = 5 * time.Minute
 	// QueueJoinInterval paces new and returning callers. Each costs the hotline two or three frames.
 	QueueJoinInterval = 50 * time.Millisecond
+	// LoadedInboxRequestInterval replaces InboxRequestInterval while a hotline uses most of its quota. Its requests then still
+	// list 80 attempts a second.
+	LoadedInboxRequestInterval = 200 * time.Millisecond
 	// PacedProbeInterval separates the probes of all calls after a roam or an outage, beyond a first burst.
 	PacedProbeInterval = 25 * time.Millisecond
 	// QueueRetryInterval is the least time between the failed attempts of a caller or an operator to reach its hotline.
 	QueueRetryInterval = 2 * time.Second
-	// HotlineRequestTimeout is the timeout of each such attempt.
+	// RefusedReportRetryInterval replaces it after overload has refused a report, as it does to most invites in a rush of callers who redial.
+	RefusedReportRetryInterval = 300 * time.Millisecond
+	// HotlineRequestTimeout is the timeout of each attempt to reach a hotline.
 	HotlineRequestTimeout = 30 * time.Second
 	// HotlineTick is the period at which a hotline runs its timers.
 	HotlineTick = 100 * time.Millisecond
@@ -44,6 +49,12 @@ const (
 	OperatorReportInterval = time.Minute
 	// OperatorBusyTimeout is how long a hotline believes a report that an operator is in a call.
 	OperatorBusyTimeout = 2*OperatorReportInterval + HotlineRequestTimeout
+	// OperatorReportDelay is how long after its previous report that of an operator in a call is overdue.
+	OperatorReportDelay = OperatorReportInterval + 10*time.Second
+	// OperatorProbeInterval separates a hotline's probes of its operators. Each takes up to 10 of its 24 invite frames a second.
+	OperatorProbeInterval = time.Second
+	// LogoutWakeTimeout is the longest time for which a sleeping operator's logout waits for the wake that lets it report.
+	LogoutWakeTimeout = 5 * time.Second
 	// OperatorPauseLimit is how long a paused operator keeps the hotline open.
 	OperatorPauseLimit = 15 * time.Minute
 
@@ -54,8 +65,7 @@ const (
 	CallbackRetryDelay = 2 * time.Minute
 	// CallbackRetention is how long after its request a hotline remembers that a callback is complete.
 	CallbackRetention = 30 * 24 * time.Hour
-	// MinReceiptInterval is how long after its request a phone first returns the receipt of a callback. The interval doubles up to
-	// MaxReceiptInterval, at which 5,000 receipts take 3 of the 20 calls that a hotline admits in a second.
+	// MinReceiptInterval is the least time within which a phone returns the receipt of a callback. The interval doubles up to MaxReceiptInterval.
 	MinReceiptInterval = 30 * time.Second
 	MaxReceiptInterval = 30 * time.Minute
 
@@ -86,6 +96,12 @@ const (
 // exchangeTime is how long the other instance took to respond to the previous batch.
 func GetStandbyTimeout(exchangeTime time.Duration) time.Duration {
 	return min(max(3*exchangeTime, StandbyTimeout), MaxStandbyTimeout)
+}
+
+// GetReceiptInterval returns the least interval of each receipt at a hotline with callbackCount pending callbacks. All receipts
+// together then take about 4 calls a second.
+func GetReceiptInterval(callbackCount int) time.Duration {
+	return min(max(time.Duration(callbackCount)*360*time.Millisecond, MinReceiptInterval), MaxReceiptInterval)
 }
 
 // GetQueueCheckInterval returns how soon the caller at position notices that its hotline has restarted.

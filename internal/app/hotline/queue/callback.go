@@ -52,6 +52,9 @@ func getCallbackRetryDelay(attemptCount uint8) time.Duration {
 	return timing.CallbackRetryDelay << (min(max(attemptCount, 1), maxCallbackAttempts) - 1)
 }
 
+// CountCallbacks returns the number of pending callbacks.
+func (q *Queue) CountCallbacks() int { return q.countRequests((*request).isCallback) }
+
 func (q *Queue) findCallback(address string) *request {
 	if index := slices.IndexFunc(q.requests, func(r *request) bool { return r.isCallback() && r.address == address }); index >= 0 {
 		return q.requests[index]
@@ -131,7 +134,7 @@ func (q *Queue) RequestCallback(now time.Time, address string, ticketKey hotline
 		return CallbackRecord{}, hotline.VerdictRefused
 	case previous != nil:
 		record.Key = previous.key
-	case q.countRequests((*request).isCallback) >= MaxCallbacks:
+	case q.CountCallbacks() >= MaxCallbacks:
 		return CallbackRecord{}, hotline.VerdictFull
 	case ticketed != nil && !ticketed.isCallback() || q.isUnknownTicket(now, ticketKey):
 		record.Key = ticketKey
@@ -139,7 +142,8 @@ func (q *Queue) RequestCallback(now time.Time, address string, ticketKey hotline
 	default:
 		q.counters.CallbackRequestedCount++
 	}
-	q.writeCallback(now, record).retryTime = time.Time{}
+	r := q.writeCallback(now, record)
+	r.retryTime, r.hasPassedTicket = time.Time{}, r.session != 0 && r.key == ticketKey
 	q.spendTicket(record.Key)
 	return record, hotline.VerdictAccepted
 }

@@ -26,7 +26,7 @@ func buildTable(records []Record) *Table {
 
 // startOtherInstance returns a queue that continues from a copy of the table of s.
 func (s *script) startOtherInstance() *script {
-	return &script{s.T, New(s.now, s.config, buildTable(s.table.ListRecords()), testOperators, new(Counters), s.term+1), s.now}
+	return &script{s.T, New(s.now, s.config, buildTable(s.table.ListRecords()), testOperators, new(Counters), s.term+1, s.tenure+1), s.now}
 }
 
 func (s *script) mergeTable(other *script) {
@@ -213,7 +213,7 @@ func (m *pairModel) drawInstance() (*pairInstance, time.Time) {
 
 func (m *pairModel) startQueue(i *pairInstance, records []Record) {
 	m.lastTerm++
-	i.Queue, i.hasReport = New(m.now.Add(i.clockOffset), testConfig, buildTable(records), testOperators, new(Counters), int64(uint64(m.lastTerm)*0x9e3779b97f4a7c15)), false
+	i.Queue, i.hasReport = New(m.now.Add(i.clockOffset), testConfig, buildTable(records), testOperators, new(Counters), int64(uint64(m.lastTerm)*0x9e3779b97f4a7c15), uint64(m.lastTerm)), false
 }
 
 func (m *pairModel) drawMessage(messages []pendingMessage) int {
@@ -343,4 +343,14 @@ func TestTwoInstancesLoseNoConfirmationAndConverge(t *testing.T) {
 		require.Equal(t, expected.callbacks, actual.callbacks)
 		require.Equal(t, expected.requests, actual.requests)
 	})
+}
+
+func TestInstanceWithAClockAheadDoesNotRevertASignInAfterARestart(t *testing.T) {
+	failed := newScript(t, testConfig, "first")
+	active := failed.startOtherInstance()
+	failed.HandleReport(failed.now.Add(time.Hour), "first", hotline.Report{})
+	active.report("first", availableReport)
+	restarted := active.startOtherInstance()
+	restarted.mergeTable(failed)
+	require.True(t, restarted.GetStatus(restarted.now).IsOpen, "the sign-in is reverted")
 }

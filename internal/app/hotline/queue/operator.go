@@ -29,6 +29,7 @@ type operator struct {
 	reservation            *reservation
 	// hasReported is set by the first report to this queue, which is later than every report to another instance.
 	hasReported bool
+	probeState
 }
 
 // OperatorState is how an operator counts in a Status.
@@ -57,7 +58,7 @@ func (o *operator) getState(now time.Time) OperatorState {
 		return OperatorSignedOut
 	case o.Presence == hotline.PresencePaused:
 		return OperatorPaused
-	case now.Before(o.retryTime) || o.isUnreachable():
+	case now.Before(o.retryTime) || o.isSuspected || o.isUnreachable():
 		return OperatorUnreachable
 	case now.Before(o.readyTime):
 		return OperatorBusy
@@ -66,7 +67,9 @@ func (o *operator) getState(now time.Time) OperatorState {
 	}
 }
 
-func (o *operator) isUnreachable() bool { return o.MissCount >= unreachableMissCount || o.isCutOff }
+func (o *operator) isUnreachable() bool {
+	return o.MissCount >= unreachableMissCount || o.isCutOff || o.isGroupDown
+}
 
 func (o *operator) load(now time.Time, record OperatorRecord, wrapUpTime time.Duration) {
 	if record.CallEndTime != o.CallEndTime {
@@ -77,6 +80,11 @@ func (o *operator) load(now time.Time, record OperatorRecord, wrapUpTime time.Du
 	}
 	if o.OperatorRecord, o.busyTime = record, (time.Time{}); record.IsBusy {
 		o.busyTime = now.Add(timing.OperatorBusyTimeout - getAge(now, record.Revision))
+	}
+	if o.hasReported {
+		o.scheduleBusyProbe(now, timing.OperatorReportDelay)
+	} else { // The call may have ended while no instance was active.
+		o.scheduleBusyProbe(now, 0)
 	}
 }
 
@@ -119,12 +127,13 @@ func (q *Queue) SetOperators(now time.Time, addresses []string) {
 
 // writeOperator returns record with a revision that outranks the table's.
 func (q *Queue) writeOperator(now time.Time, record OperatorRecord) OperatorRecord {
-	record.Revision = max(q.table.operators[record.Address].Revision+1, now.UnixMicro())
+	previous := q.table.operators[record.Address]
+	record.Tenure, record.Revision = max(previous.Tenure, q.tenure), max(previous.Revision+1, now.UnixMicro())
 	q.writeRecord(Record{Operator: new(record)})
 	return record
 }
 
-// loadOperator follows the merge of another instance's record, whose clock may be ahead.
+// loadOperator follows the merge of another instance's record, whose tenure may be higher after a loss of the lighthouses' data.
 func (q *Queue) loadOperator(now time.Time, record OperatorRecord) {
 	switch o := q.operators[record.Address]; {
 	case o == nil && record.Presence != hotline.PresenceSignedOut:
@@ -205,7 +214,7 @@ func (q *Queue) listFreeOperators(now time.Time) (free []*operator) {
 func (q *Queue) isOpen(now time.Time) bool {
 	for _, o := range q.operators {
 		switch {
-		case o.isCutOff:
+		case o.isCutOff || o.isGroupDown:
 		case o.Presence == hotline.PresenceAvailable && !o.isUnreachable():
 			return true
 		case o.Presence == hotline.PresencePaused && (now.Before(o.busyTime) || now.Sub(o.idleTime) < timing.OperatorPauseLimit):

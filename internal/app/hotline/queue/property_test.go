@@ -58,6 +58,8 @@ type model struct {
 	owedCallbacks    map[string]bool
 	callbackCounts   map[string]int
 	ringingCallbacks []Effect
+	// probedOperators holds the address of each probe without a result.
+	probedOperators []string
 	// laterRequests holds the members who have repeated their request since the start of their callback's ring.
 	laterRequests map[string]bool
 }
@@ -77,6 +79,11 @@ func (m *model) removeCaller(caller *modelCaller) {
 func (m *model) checkEffects() {
 	m.stored = append(m.stored, m.TakeChanges()...)
 	for _, effect := range m.TakeEffects() {
+		if effect.Kind == EffectProbe {
+			require.NotContains(m, m.probedOperators, effect.Address, "an operator has one probe at a time")
+			m.probedOperators = append(m.probedOperators, effect.Address)
+			continue
+		}
 		if effect.Kind == EffectCallback {
 			require.True(m, m.owedCallbacks[effect.Address], "a callback needs a request")
 			m.ringingCallbacks, m.laterRequests[effect.Address] = append(m.ringingCallbacks, effect), false
@@ -170,8 +177,8 @@ func (m *model) restart() {
 	}
 	require.Equal(m, m.table.ListRecords(), table.ListRecords(), "the changes must describe the table")
 	m.now = m.now.Add(time.Second)
-	m.Queue, m.ringingCallbacks, m.referralTimes = New(m.now, testConfig, table, testOperators, m.counters, m.term+1), nil, map[string]time.Time{}
-	m.stored = table.ListRecords()
+	m.Queue, m.ringingCallbacks, m.referralTimes = New(m.now, testConfig, table, testOperators, m.counters, m.term+1, m.tenure+1), nil, map[string]time.Time{}
+	m.stored, m.probedOperators = table.ListRecords(), nil
 	for _, caller := range m.callers {
 		*caller = modelCaller{address: caller.address, key: caller.key}
 		if r := m.findRequest(caller.key); r != nil && !r.isCallback() {
@@ -193,6 +200,12 @@ func (m *model) finishCallback(result CallbackResult) {
 		m.checkEffects()
 		m.addCaller(effect.Address)
 	}
+}
+
+func (m *model) finishProbe(result ProbeResult) {
+	address := m.probedOperators[0]
+	m.probedOperators = m.probedOperators[1:]
+	m.HandleProbeResult(m.now, address, result)
 }
 
 func isPresent(caller *modelCaller) bool   { return caller.session != 0 }
@@ -260,6 +273,12 @@ func (m *model) listActions() map[string]func(*rapid.T) {
 			}
 			m.finishCallback(CallbackResult(rapid.IntRange(0, 3).Draw(t, "result")))
 		},
+		"end a probe": func(t *rapid.T) {
+			if len(m.probedOperators) == 0 {
+				t.Skip("no probe is pending")
+			}
+			m.finishProbe(ProbeResult(rapid.IntRange(0, 2).Draw(t, "result")))
+		},
 		"wait": func(t *rapid.T) {
 			m.advanceTime(rapid.SampledFrom([]time.Duration{timing.HotlineTick, 3 * time.Second, 30 * time.Second, 4 * time.Minute}).Draw(t, "duration"))
 		},
@@ -287,6 +306,9 @@ func (m *model) drain() {
 			m.sendReport(address, func(r *hotline.Report) { r.Presence, r.IsBusy = hotline.PresenceAvailable, false })
 			m.checkEffects()
 		}
+		for ; len(m.probedOperators) > 0; m.checkEffects() {
+			m.finishProbe(ProbeDelivered)
+		}
 		for ; len(m.ringingCallbacks) > 0; m.checkEffects() {
 			m.finishCallback(CallbackAccepted)
 		}
@@ -304,7 +326,7 @@ func (m *model) drain() {
 func TestQueueKeepsItsInvariantsAndServesEveryRequest(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
 		m := &model{
-			T: t, Queue: New(testStartTime, testConfig, NewTable(), testOperators, new(Counters), 1), now: testStartTime,
+			T: t, Queue: New(testStartTime, testConfig, NewTable(), testOperators, new(Counters), 1, 1), now: testStartTime,
 			reports: map[string]hotline.Report{}, referralTimes: map[string]time.Time{}, lastSerials: map[string]uint64{},
 			owedCallbacks: map[string]bool{}, callbackCounts: map[string]int{}, laterRequests: map[string]bool{}, declineTimes: map[pairing]time.Time{},
 		}

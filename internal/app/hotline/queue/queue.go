@@ -44,6 +44,8 @@ const (
 	EffectVerdict
 	// EffectCallback calls the member with Address, for the request with Key. HandleCallbackResult must follow.
 	EffectCallback
+	// EffectProbe probes the operator with Address. HandleProbeResult must follow.
+	EffectProbe
 )
 
 // Effect is an action of the driver.
@@ -67,6 +69,8 @@ type Queue struct {
 	table  *Table
 	// term is negative, so that the answer key of a callback is no caller's key.
 	term int64
+	// tenure is the argument of New.
+	tenure uint64
 	// requests is ordered by key.
 	requests  []*request
 	sessions  map[SessionID]*request
@@ -84,6 +88,7 @@ type Queue struct {
 	// Requests then start one at a time, at nextTrialTime, because all their referrals would arrive together after an outage.
 	mayBeIsolated bool
 	nextTrialTime time.Time
+	nextProbeTime time.Time
 	// isBlocked is the argument of SetBlocks.
 	isBlocked func(address string) bool
 	counters  *Counters
@@ -92,9 +97,9 @@ type Queue struct {
 }
 
 // New returns the queue that continues from table. It serves nobody behind a caller who may still return. term must be
-// random, so that no other queue of the hotline has it.
-func New(now time.Time, config Config, table *Table, operators []string, counters *Counters, term int64) *Queue {
-	q := &Queue{config: config, table: table, term: term | math.MinInt64, sessions: map[SessionID]*request{}, openTime: now, contactTime: now, counters: counters}
+// random, so that no other queue of the hotline has it. tenure is the version of the instance's registration, which rises with each takeover.
+func New(now time.Time, config Config, table *Table, operators []string, counters *Counters, term int64, tenure uint64) *Queue {
+	q := &Queue{config: config, table: table, term: term | math.MinInt64, tenure: tenure, sessions: map[SessionID]*request{}, openTime: now, contactTime: now, counters: counters}
 	q.isBlocked = func(string) bool { return false }
 	q.SetOperators(now, operators)
 	table.RemoveExpired(now)
@@ -104,12 +109,21 @@ func New(now time.Time, config Config, table *Table, operators []string, counter
 	for key := range table.callbacks {
 		q.loadRequest(now, key)
 	}
-	for index, r := range q.requests {
-		if !r.isCallback() {
-			r.holdTime = now.Add(timing.GetQueueRecoveryTimeout(index + 1))
+	q.holdQueue(now, func(r *request) bool { return !r.isCallback() })
+	return q
+}
+
+// holdQueue serves nobody behind a request for which mayReturn holds, for as long as a caller at its position needs to return.
+func (q *Queue) holdQueue(now time.Time, mayReturn func(*request) bool) {
+	position := 0
+	for _, r := range q.requests {
+		if r.hasPosition(now) {
+			position++
+		}
+		if mayReturn(r) {
+			r.holdTime = now.Add(timing.GetQueueRecoveryTimeout(position))
 		}
 	}
-	return q
 }
 
 // TakeEffects removes and returns the pending effects.
@@ -174,6 +188,7 @@ func (q *Queue) Advance(now time.Time) {
 	q.expireRequests(now)
 	q.dispatchRequests(now)
 	q.sendPositions(now)
+	q.startProbe(now)
 }
 
 // dispatchRequests gives the first ready requests the operators that have been idle longest.

@@ -19,7 +19,7 @@ type script struct {
 
 // newScript signs in operators, one second apart.
 func newScript(t *testing.T, config Config, operators ...string) *script {
-	s := &script{t, New(testStartTime, config, NewTable(), testOperators, new(Counters), 1), testStartTime}
+	s := &script{t, New(testStartTime, config, NewTable(), testOperators, new(Counters), 1, 1), testStartTime}
 	for _, address := range operators {
 		s.report(address, hotline.Report{Presence: hotline.PresenceAvailable})
 		s.run(time.Second)
@@ -110,6 +110,8 @@ func TestCallersFalseResultsCloseNothing(t *testing.T) {
 		s.HandleResult(s.now, session+1, s.join(session+1, EffectReferral).Serial, hotline.ResultUnreachable)
 		s.Leave(s.now, session+1, true)
 		s.run(timing.OperatorRingPause)
+		require.True(t, s.GetStatus(s.now).IsOpen)
+		s.HandleProbeResult(s.now, s.takeEffect(EffectProbe).Address, ProbeDelivered)
 	}
 }
 
@@ -151,7 +153,7 @@ func TestUnansweredCallbackIsRepeatedAndThenCounted(t *testing.T) {
 	require.Equal(t, hotline.VerdictAccepted, verdict)
 	s.now = s.now.Add(365 * 24 * time.Hour)
 	s.table.RemoveExpired(s.now)
-	s.Queue = New(s.now, testConfig, s.table, testOperators, s.counters, 2)
+	s.Queue = New(s.now, testConfig, s.table, testOperators, s.counters, 2, 2)
 	s.report("first", hotline.Report{Presence: hotline.PresenceAvailable})
 	for index := range maxCallbackAttempts {
 		s.HandleCallbackResult(s.now, s.takeEffect(EffectCallback), CallbackUnanswered)
@@ -293,7 +295,7 @@ func TestAbsentCallerKeepsItsPositionWhileOthersStillReturn(t *testing.T) {
 	for session := range SessionID(3) {
 		keys = append(keys, s.join(session+1, EffectPosition).Key)
 	}
-	s.Queue = New(s.now, testConfig, s.table, testOperators, s.counters, 2)
+	s.Queue = New(s.now, testConfig, s.table, testOperators, s.counters, 2, 2)
 	for index, key := range keys[:2] {
 		runWithReports(timing.QueueAbsenceTimeout - time.Minute)
 		s.Join(s.now, SessionID(index+1), "", key)

@@ -79,11 +79,10 @@ func (q *Queue) HandleResult(now time.Time, session SessionID, serial uint64, re
 	o, isReserved := r.referralOperator, r.findReservation() != nil
 	r.referralSerial, r.referralOperator = 0, nil
 	isEarly := now.Sub(r.referralTime) < q.config.RingTimeout
-	if result == hotline.ResultDeclined || result == hotline.ResultUnreachable && isEarly {
-		if r.declineExpiries == nil {
-			r.declineExpiries = map[string]time.Time{}
-		}
-		r.declineExpiries[o.Address] = now.Add(timing.OperatorDeclineMemory)
+	if result == hotline.ResultDeclined {
+		r.avoidOperator(o, now.Add(timing.OperatorDeclineMemory))
+	} else if result == hotline.ResultUnreachable && isEarly {
+		q.suspectOperator(now, r, o)
 	}
 	if result >= hotline.ResultNetworkFailure {
 		r.nextReferralTime = now.Add(timing.QueueRetryInterval)
@@ -97,5 +96,38 @@ func (q *Queue) HandleResult(now time.Time, session SessionID, serial uint64, re
 			q.countMiss(now, o)
 		}
 	}
+	if q.isMediaUnusable(r) {
+		q.counters.AbandonedCount++
+		q.endWait(r, hotline.VerdictUnsupportedMedia)
+	}
 	q.dispatchRequests(now)
+}
+
+func (r *request) avoidOperator(o *operator, expiry time.Time) {
+	if r.declineExpiries == nil {
+		r.declineExpiries = map[string]time.Time{}
+	}
+	r.declineExpiries[o.Address] = expiry
+}
+
+// HandleMediaRejection precedes the HandleResult of a referral whose operator cannot use the caller's offer.
+func (q *Queue) HandleMediaRejection(session SessionID, serial uint64) {
+	r := q.sessions[session]
+	if r == nil || serial == 0 || r.referralSerial != serial {
+		return
+	}
+	if r.mediaRejections == nil {
+		r.mediaRejections = map[string]bool{}
+	}
+	r.mediaRejections[r.referralOperator.Address] = true
+}
+
+// isMediaUnusable reports whether every operator who is signed in and reachable has rejected the offer of r.
+func (q *Queue) isMediaUnusable(r *request) bool {
+	for address, o := range q.operators {
+		if o.Presence != hotline.PresenceSignedOut && o.MissCount < unreachableMissCount && !r.mediaRejections[address] {
+			return false
+		}
+	}
+	return len(r.mediaRejections) > 0
 }

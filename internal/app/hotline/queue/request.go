@@ -30,6 +30,12 @@ type request struct {
 	nextReferralTime time.Time
 	// declineExpiries holds the operators that the request avoids, by address.
 	declineExpiries map[string]time.Time
+	// failureCounts holds the number of referrals to each operator that have failed before the ring timeout.
+	failureCounts map[string]int
+	// mediaRejections holds the operators that cannot use the offer of the session's caller.
+	mediaRejections map[string]bool
+	// hasPassedTicket is set if that caller has requested a callback with its ticket, and so leaves at the confirmation.
+	hasPassedTicket bool
 	sentPosition    int
 	sendTime        time.Time
 	callback
@@ -105,6 +111,15 @@ func (q *Queue) endRequest(r *request, verdict hotline.Verdict) {
 	q.requests = slices.Delete(q.requests, index, index+1)
 }
 
+// endWait gives the caller of r verdict, and keeps a callback request.
+func (q *Queue) endWait(r *request, verdict hotline.Verdict) {
+	if r.isCallback() {
+		q.dismissCaller(r, verdict)
+	} else {
+		q.endRequest(r, verdict)
+	}
+}
+
 func (q *Queue) dismissCaller(r *request, verdict hotline.Verdict) {
 	if r.session != 0 {
 		q.effects = append(q.effects, Effect{Kind: EffectVerdict, Session: r.session, Verdict: verdict})
@@ -115,6 +130,7 @@ func (q *Queue) dismissCaller(r *request, verdict hotline.Verdict) {
 func (q *Queue) detachSession(r *request) {
 	delete(q.sessions, r.session)
 	r.session, r.isSilent, r.referralSerial, r.referralOperator, r.nextReferralTime = 0, false, 0, nil, time.Time{}
+	r.mediaRejections, r.hasPassedTicket = nil, false
 }
 
 // Join adds the caller of session, whose first effect it causes. address is empty if the caller withholds it. ticketKey is that of
@@ -192,6 +208,9 @@ func (q *Queue) Leave(now time.Time, session SessionID, isFinal bool) {
 	}
 	if r.isCallback() && r.referralSerial != 0 && !r.hasRecordOutside(r.referred) { // The operator's report tells whether it has connected.
 		r.retryTime = now.Add(getCallbackRetryDelay(r.attemptCount))
+		if r.hasPassedTicket { // Its phone has ended that attempt, unless the operator was faster than the confirmation.
+			r.retryTime = now.Add(timing.ReferralConfirmationTimeout)
+		}
 	}
 	if reserved := r.findReservation(); reserved != nil {
 		reserved.isUnconfirmed, reserved.deadline = false, now.Add(timing.ReferralConfirmationTimeout)
@@ -221,11 +240,7 @@ func (q *Queue) SetSilent(now time.Time, session SessionID, isSilent bool) {
 		return
 	}
 	q.recordContact(now)
-	for index, earlier := range q.requests {
-		if earlier.isSilent && earlier.key < r.key {
-			earlier.holdTime = now.Add(timing.GetQueueRecoveryTimeout(index + 1))
-		}
-	}
+	q.holdQueue(now, func(earlier *request) bool { return earlier.isSilent && earlier.key < r.key })
 }
 
 // recordContact follows evidence that the hotline is reachable. Without it, a caller's absence may be the hotline's own outage, and does not count.
@@ -264,10 +279,7 @@ func (q *Queue) expireRequests(now time.Time) {
 				return
 			}
 		}
-		if *counter++; r.isCallback() {
-			q.dismissCaller(r, verdict)
-		} else {
-			q.endRequest(r, verdict)
-		}
+		*counter++
+		q.endWait(r, verdict)
 	}
 }
