@@ -9,4 +9,5 @@
   A phone that a cut has stopped checks it at the repair, and registers at once if its keys have changed.
 - **Cost.** One keepalive for each such phone at a repair. Its registration is background work, which the relays pace.
 - **Limit.** If a portal announces the repair before it has the update, a phone still learns of that only at its next keepalive. A caller outside learns of the repair in the same way, within 64 s.
-- **Tests.** `TestHangupInACutArrivesAfterARotationInTheCore`, `TestGlobalMembersRingSoonAfterACutInWhichTheCoreHasRotatedItsKeys`.
+  A withheld call through a hotline [stays cut](../../docs/known-issues.md#calls-that-stay-connected), because neither party can address the other by identity.
+- **Tests.** `TestOperatorsHangupReachesANamedCallerAfterAMissedRotation`, `TestHangupInACutArrivesAfterARotationInTheCore`, `TestGlobalMembersRingSoonAfterACutInWhichTheCoreHasRotatedItsKeys`.
