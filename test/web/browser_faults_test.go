@@ -45,14 +45,12 @@ func TestDeletedStorageIsRestoredOnlyOnRequest(t *testing.T) {
 	p.call("Page.bringToFront", nil)
 	evaluate[bool](p.target, `new Promise((resolve) => { indexedDB.deleteDatabase("mist").onsuccess = () => resolve(true); })`) // readStorageScript may have created it.
 	p.click("#storageRestore")
-	p.waitFor("nav")
+	p.unlock()
 	p.waitForPushState("enabled")
 	p.waitUntil("navigator.serviceWorker.getRegistration().then((registration) => registration.active)")
 
 	deleteSiteData()
 	p.click("#storageRestore")
-	p.waitFor("nav")
-	p.reload()
 	p.unlock()
 	require.Equal(t, address, p.readAddress())
 }
@@ -68,8 +66,10 @@ func TestEvictableStorageAsksForABackup(t *testing.T) {
 	p.waitForText("after a week without use")
 	p.checkScreen("evictable")
 	p.submitPasswords(password, password)
-	p.waitForText("Saved.")
-	require.NotContains(t, p.readText(), "may delete your identity")
+	p.waitForText("among your downloads")
+	require.Contains(t, p.readText(), "may delete your identity", "the browser has cancelled the download")
+	p.click("#backupConfirm")
+	p.waitUntil(`!document.querySelector("#evictableShort")`)
 }
 
 func TestLinkWithAQueryOpensWithoutTheWebHost(t *testing.T) {

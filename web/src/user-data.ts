@@ -32,7 +32,7 @@ export interface UserData {
   savedBootstrap?: string;
   /** Set from an import until its login has displaced the other device. */
   needsLogin: boolean;
-  /** The user has saved a backup, or restored one. */
+  /** The user has confirmed that a backup is saved, or restored one. */
   hasBackup?: boolean;
   /** By address, the name that each blocked person had at the time of the block. */
   blockedNames?: Record<string, string>;

@@ -8,5 +8,5 @@ export { Ownership, type OwnershipOptions } from "./ownership.ts";
 export { Phone, type PhoneOptions } from "./phone.ts";
 export { Profile } from "./profile.ts";
 export { type Runtime, startInThisThread, startInWorker } from "./runtime.ts";
-export { EncryptedStorage } from "./storage.ts";
+export { EncryptedStorage, type SealedRecords } from "./storage.ts";
 export type * from "./types.ts";

@@ -10,6 +10,7 @@ const storeName = "entries";
 const headerKey = "header";
 const ownerKey = "owner";
 const recordPrefix = "record/";
+const membershipKey = `${recordPrefix}membership.pem`;
 /** OWASP's figure for PBKDF2 with SHA-256. The SDK's scrypt needs 256 MiB, and 15 s on a cheap handset. */
 const iterationCount = 600_000;
 const keyAlgorithm = { name: "AES-GCM", length: 256 };
@@ -26,6 +27,14 @@ interface Derivation {
 
 /** `check` is an empty plaintext, by which a wrong key is recognized. */
 type Header = { check: Ciphertext } & ({ key: CryptoKey } | { derivation: Derivation });
+
+type Entry = [key: string, value: unknown];
+
+/** The records of a lost storage, in memory and encrypted under its passphrase. */
+export interface SealedRecords {
+  /** Is `EncryptedStorage.restore`, and also fails with `wrong_secret`. Open the storage afterward. */
+  restore(passphrase: string): Promise<void>;
+}
 
 /**
  * Named records in IndexedDB, each encrypted with AES-GCM. The key is either stored beside them, where scripts can use
@@ -119,20 +128,24 @@ export class EncryptedStorage extends Emitter<{ loss: [] }> {
     await this.#enqueueWrite(() => this.#commitAllRecords(key, header));
   }
 
-  /** Writes all records again after a loss, under the same key. Ask the user first, who may have deleted them on purpose. */
+  /**
+   * Writes all records again after a loss, under the same key. Ask the user first, who may have deleted them on purpose. It replaces what
+   * another context has stored since, but fails with `not_owner` if that includes a membership. Reload the pages afterward, because
+   * the browser may have separated their locks from those of later pages.
+   */
   restore(): Promise<void> {
     return this.#enqueueWrite(async () => {
       const { name, onclose } = this.#database;
-      this.#database = await openDatabase(name);
+      this.#database = await restoreDatabase(name, await this.#encryptAllRecords(this.#key, this.#header));
       this.#database.onclose = onclose;
-      try {
-        await this.#commitAllRecords(this.#key, this.#header, true);
-      } catch (error) {
-        this.#database.close();
-        throw error;
-      }
       this.#isLost = false;
     });
+  }
+
+  /** Lets a page lock a lost storage that has a passphrase. The result refers to neither the key nor a plaintext. */
+  async seal(): Promise<SealedRecords> {
+    await this.#lastWrite;
+    return createSealedRecords(this.#database.name, this.#header, await this.#encryptAllRecords(this.#key, this.#header));
   }
 
   /** Resolves after the writes in progress. */
@@ -147,22 +160,26 @@ export class EncryptedStorage extends Emitter<{ loss: [] }> {
     return result;
   }
 
-  async #commitAllRecords(key: CryptoKey, header: Header, acceptsNoOwner = false): Promise<void> {
-    const entries: [string, unknown][] = [
+  async #encryptAllRecords(key: CryptoKey, header: Header): Promise<Entry[]> {
+    const entries: Entry[] = [
       [ownerKey, this.#token],
       [headerKey, header],
     ];
     for (const [name, contents] of this.#records) entries.push([recordPrefix + name, await encryptEntry(key, recordPrefix + name, contents)]);
-    await this.#commitEntries(entries, acceptsNoOwner);
+    return entries;
+  }
+
+  async #commitAllRecords(key: CryptoKey, header: Header): Promise<void> {
+    await this.#commitEntries(await this.#encryptAllRecords(key, header));
     this.#key = key;
     this.#header = header;
   }
 
   /** The token is checked in the same transaction, so an owner that was frozen cannot overwrite its successor's records. */
-  async #commitEntries(entries: [string, unknown][], acceptsNoOwner = false): Promise<void> {
+  async #commitEntries(entries: Entry[]): Promise<void> {
     const store = this.#database.transaction(storeName, "readwrite", { durability: "strict" }).objectStore(storeName);
     const owner = await waitForRequest(store.get(ownerKey));
-    if (owner === undefined ? !acceptsNoOwner : owner !== this.#token) throw new MistError("not_owner", "another context owns the storage");
+    if (owner !== this.#token) throw new MistError("not_owner", "another context owns the storage");
     for (const [key, value] of entries) {
       if (value === undefined) store.delete(key);
       else store.put(value, key);
@@ -191,6 +208,31 @@ async function openDatabase(name: string): Promise<IDBDatabase> {
   const database = await waitForRequest(request);
   database.onversionchange = () => database.close(); // A wipe waits for every connection.
   return database;
+}
+
+/** Returns the database, whose contents `entries` have replaced. The new owner's token makes the writes of every other instance fail. */
+async function restoreDatabase(name: string, entries: Entry[]): Promise<IDBDatabase> {
+  const database = await openDatabase(name);
+  try {
+    const store = database.transaction(storeName, "readwrite", { durability: "strict" }).objectStore(storeName);
+    if (await waitForRequest(store.count(membershipKey))) throw new MistError("not_owner", "another context has stored a membership");
+    store.clear();
+    for (const [key, value] of entries) store.put(value, key);
+    await waitForCommit(store.transaction);
+    return database;
+  } catch (error) {
+    database.close();
+    throw error;
+  }
+}
+
+function createSealedRecords(name: string, header: Header, entries: Entry[]): SealedRecords {
+  return {
+    async restore(passphrase) {
+      await findKey(header, passphrase);
+      (await restoreDatabase(name, entries)).close();
+    },
+  };
 }
 
 /** Unlike a deletion, it does not wait for the connection of a frozen page. */

@@ -1,4 +1,4 @@
-import { EncryptedStorage, hasErrorCode, MistError, Ownership, type Peer } from "@vanterra/mist";
+import { EncryptedStorage, hasErrorCode, MistError, Ownership, type Peer, type SealedRecords } from "@vanterra/mist";
 import { eraseDevice, waitForErasure, watchErasures } from "../erasure.ts";
 import { parseLink } from "../links.ts";
 import { Notifications } from "../notifications.ts";
@@ -7,6 +7,7 @@ import { hasSubscriptionChanged, updateSubscription } from "../subscription.ts";
 import { sleep } from "../timers.ts";
 import { fetchSiteBootstrap, installBootstrapOnceUnreachable, openOrCreateProfile } from "./bootstrap.ts";
 import { Line } from "./line.ts";
+import { reloadAllPages, watchReloads } from "./reload.ts";
 import { RetainedKey } from "./retained-key.ts";
 import { registerServiceWorker, startRuntime } from "./scripts.ts";
 
@@ -43,6 +44,10 @@ export class App {
   readonly #key = new RetainedKey(() => void this.#lockPage());
   /** Ends the pin of a session whose storage is lost. */
   #releasePin: (() => void) | undefined;
+  /** The only copy of the identity, if the page was locked while its storage was lost. */
+  #sealedRecords: SealedRecords | undefined;
+  /** The page has used a storage, so an empty one means that the browser has deleted it. */
+  #hasUsedStorage = false;
   #isEnrolling = false;
   #isSubscribing = false;
   #isAwaitingRelease = false;
@@ -52,6 +57,7 @@ export class App {
   constructor(handleChange: () => void) {
     this.handleChange = handleChange;
     watchErasures(() => this.#erasePage(waitForErasure));
+    watchReloads(() => this.#mayReload());
   }
 
   get phase(): Phase {
@@ -62,9 +68,9 @@ export class App {
     return this.phase === "erasing" || this.phase === "erased";
   }
 
-  /** The session has the only copy of the identity, so only the user may close it. */
+  /** The page has the only copy of the identity, so only the user may close it. */
   get isStorageLost(): boolean {
-    return !this.#forcedPhase && this.session?.member !== undefined && this.session.storage.isLost;
+    return !this.isErasing && (this.#sealedRecords !== undefined || (this.session?.member !== undefined && this.session.storage.isLost));
   }
 
   /** Opens or closes the session, as the page's visibility requires. A visible page asks another owner to yield. */
@@ -82,7 +88,14 @@ export class App {
   }
 
   unlock(password: string): Promise<void> {
-    return this.#enqueue(() => this.#openSession(password));
+    return this.#enqueue(async () => {
+      if (this.#sealedRecords) {
+        await this.#sealedRecords.restore(password);
+        this.#sealedRecords = undefined;
+        this.#handleNewStorage();
+      }
+      await this.#openSession(password);
+    });
   }
 
   /** Locks every page. */
@@ -145,14 +158,13 @@ export class App {
     });
   }
 
-  /** Stores the session again, and replaces the service worker and the push subscription if the browser has deleted those too. */
+  /** Stores the session again. The phone keeps running until the page can reload. */
   restoreStorage(): Promise<void> {
     return this.#enqueue(async () => {
       await this.session?.storage.restore();
       this.#releasePin?.();
       await this.session?.changeData({}); // Its writes have failed since the loss.
-      this.pushState = "unavailable";
-      this.#registration = this.#registerServiceWorker();
+      this.#handleNewStorage();
       void this.#requestPersistence();
       void this.#connect();
     });
@@ -207,6 +219,7 @@ export class App {
     await this.#enqueue(async () => {
       this.#key.clear(); // An earlier transition may have opened the storage.
       await Promise.race([this.session?.suspend(), sleep(lockSuspensionMillis)]);
+      if (this.session && this.isStorageLost) this.#sealedRecords = await this.session.storage.seal();
       await this.#closeSession("locked");
       if (this.#forcedPhase === "locked") this.#forcedPhase = undefined;
     });
@@ -215,6 +228,7 @@ export class App {
   /** It does not wait for other transitions, which may need the network. Only the reload empties the page's memory, but a blocked web host delays that. */
   async #erasePage(eraseStorage: () => Promise<void>): Promise<void> {
     this.#hideSession("erasing");
+    this.#sealedRecords = undefined;
     const closeSession = async () => {
       await this.session?.member?.phone.logout(logoutTimeoutMillis).catch(() => {}); // The identity may be offline, or on another device.
       this.session?.client.close();
@@ -254,8 +268,21 @@ export class App {
     );
   }
 
+  #mayReload(): boolean {
+    return !this.line.isBusy && !this.#isEnrolling && !this.isStorageLost && !this.isErasing;
+  }
+
+  /** The browser may have deleted the service worker and the push subscription with the previous storage. */
+  #handleNewStorage(): void {
+    this.#hasUsedStorage = false;
+    this.pushState = "unavailable";
+    this.#registration = this.#registerServiceWorker();
+    void reloadAllPages(() => this.#mayReload());
+  }
+
   /** The pin keeps the session even while the page is frozen. A device that has not joined has nothing to keep, and needs a new database. */
   #handleStorageLoss(storage: EncryptedStorage): void {
+    this.#hasUsedStorage = true;
     this.#releasePin?.();
     void this.#ownership?.pin(
       new Promise<void>((resolve) => {
@@ -265,7 +292,6 @@ export class App {
     void this.#enqueue(async () => {
       if (this.session?.storage !== storage || this.session.member) return;
       await this.#closeSession("loading");
-      this.#registration = undefined;
       await this.#openSession();
     });
     this.handleChange();
@@ -278,7 +304,7 @@ export class App {
   }
 
   async #openSession(password?: string, asksOwner = !document.hidden): Promise<void> {
-    if (this.#forcedPhase) return;
+    if (this.#forcedPhase || this.#sealedRecords) return;
     let isLost = false;
     this.#ownership = await Ownership.acquire(storageName, {
       reason: asksOwner ? "page" : undefined,
@@ -296,6 +322,7 @@ export class App {
       this.isUnlockedElsewhere = false;
       this.#phase = "loading";
       this.isNewDevice = storage.records.size === 0;
+      if (this.isNewDevice && this.#hasUsedStorage) this.#handleNewStorage();
       const opening = Session.open(storage, startRuntime(), this); // Its WebSockets do not wait for the screen.
       this.handleChange();
       const session = await opening;
@@ -335,6 +362,7 @@ export class App {
     const session = this.session;
     this.session = undefined;
     this.#phase = phase;
+    this.#hasUsedStorage ||= phase === "locked" || session?.member !== undefined;
     this.isNewDevice = false;
     this.line.dismiss();
     await session?.close();

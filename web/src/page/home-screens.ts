@@ -64,6 +64,7 @@ function createWarnings(context: Context): Child[] {
     view.invitation = undefined;
     view.render();
   };
+  const needsBackup = app.isEvictable && !session.data.hasBackup;
   const formatExpiry = () => new Date(membershipExpiry).toLocaleDateString(language, { dateStyle: "long" });
   return [
     silenceWarning,
@@ -81,7 +82,8 @@ function createWarnings(context: Context): Child[] {
         createText("notificationsUnavailable"),
         canNotify && Notification.permission === "default" && createButton("notificationsShow", () => app.askForNotifications()),
       ),
-    app.isEvictable && !session.data.hasBackup && createButton("evictableShort", () => view.openDialog({ name: "export" }), "plain"),
+    needsBackup && createButton("evictableShort", () => view.openDialog({ name: "export" }), "plain"),
+    needsBackup && view.hasOfferedBackup && createButton("backupConfirm", () => view.runAction(() => session.changeData({ hasBackup: true }))),
     isTraceable && createButton("traceableShort", () => view.openDialog({ name: "traceable" }), "plain"),
   ];
 }

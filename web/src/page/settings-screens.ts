@@ -42,13 +42,13 @@ export function createSettings({ view, session, member }: Context): Child[] {
   ];
 }
 
-function createPasswordForm(view: View, usePassword: (password: string) => Promise<void>): HTMLFormElement {
+function createPasswordForm(view: View, noticeKey: StringKey, usePassword: (password: string) => Promise<void>): HTMLFormElement {
   const submit = (fields: FormData) =>
     view.runAction(async () => {
       if (fields.get("newPassword") !== fields.get("repeatPassword")) throw new UserError("passwordsDiffer");
       await usePassword(String(fields.get("newPassword")));
       view.closeDialog();
-      return "saved";
+      return noticeKey;
     });
   const password = createField("newPassword", { type: "password", minlength: `${minPasswordLength}` }, { count: minPasswordLength });
   return createForm("save", submit, password, createField("repeatPassword", { type: "password" }));
@@ -59,22 +59,22 @@ export function buildLockScreen({ view }: Context): Screen {
     "lock",
     translate("lockSet"),
     createText("lockText"),
-    createPasswordForm(view, (password) => view.app.setPassword(password)),
+    createPasswordForm(view, "saved", (password) => view.app.setPassword(password)),
   );
 }
 
-export function buildExportScreen({ view, session, member }: Context): Screen {
+export function buildExportScreen({ view, member }: Context): Screen {
   const downloadBackup = async (password: string) => {
     const file = new Blob([await member.profile.exportEncrypted(password)], { type: "text/plain" });
     createElement("a", { href: URL.createObjectURL(file), download: backupFileName }).click();
-    await session.changeData({ hasBackup: true }).catch(console.warn); // The storage may be lost, which is a reason for a backup.
+    view.hasOfferedBackup = true;
   };
   return view.buildDialog(
     "export",
     translate("export"),
     createText("exportText"),
     view.app.isEvictable && createElement("aside", {}, createText("evictableText")),
-    createPasswordForm(view, downloadBackup),
+    createPasswordForm(view, "backupOffered", downloadBackup),
   );
 }
 

@@ -18,18 +18,23 @@ export function buildUnsupportedScreen(): Screen {
   return buildStartScreen("unsupported", "unsupportedTitle", createText("unsupportedText"));
 }
 
+function explainRestoreError(error: unknown): never {
+  throw hasErrorCode(error, "not_owner") ? new UserError("storageReplaced") : error;
+}
+
 export function buildPhaseScreen(view: View): Screen {
   const { app } = view;
   const openSession = () => view.runAction(() => app.updateOwnership());
   const wipeButton = createButton("wipe", () => view.openDialog({ name: "wipe" }), "plain");
   switch (app.phase) {
     case "locked": {
-      const unlock = (fields: FormData) => view.runAction(() => app.unlock(String(fields.get("password"))));
+      const unlock = (fields: FormData) => view.runAction(() => app.unlock(String(fields.get("password"))).catch(explainRestoreError));
       const lockButton = createButton("lockNow", () => view.runAction(() => app.lock()));
       return buildStartScreen(
         "locked",
         app.isUnlockedElsewhere ? "elsewhereTitle" : "unlockTitle",
         app.isUnlockedElsewhere && createElement("aside", {}, createText("unlockedElsewhere"), lockButton),
+        app.isStorageLost && createElement("aside", { class: "announced" }, createText("storageLostText"), createText("storageLostUnlock")),
         createForm("unlock", unlock, createField("password", { type: "password" })),
         wipeButton,
       );
@@ -51,7 +56,7 @@ export function buildStorageLossScreen(view: View): Screen {
     "storage-lost",
     "storageLostTitle",
     createElement("aside", { class: "announced" }, createText("storageLostText")),
-    createButton("storageRestore", () => view.runAction(() => view.app.restoreStorage()), "primary"),
+    createButton("storageRestore", () => view.runAction(() => view.app.restoreStorage().catch(explainRestoreError)), "primary"),
     createButton("export", () => view.openDialog({ name: "export" })),
     createButton("wipe", () => view.openDialog({ name: "wipe" }), "plain"),
   );

@@ -37,6 +37,8 @@ export class View {
   openedPortalLink: string | undefined;
   /** Set until the user has chosen a home. It is no dialog, whose history entry would leave the link in the one before. */
   homeOffer: { invitation: string; region: string } | undefined;
+  /** A page does not learn whether a download has completed, so the user must confirm it. */
+  hasOfferedBackup = false;
   readonly #buildScreen: (view: View) => Screen;
   readonly #main = document.querySelector("main") as HTMLElement;
   readonly #notice = document.getElementById("notice") as HTMLElement;
