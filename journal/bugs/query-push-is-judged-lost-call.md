@@ -10,4 +10,5 @@
 - **Tests.** `push-of-a-query-meets-a-refused-attempt.jsonl` failed before. Five variants of it must still fail: without the cut, with a short or an old one, after the peer has left, and with an attempt that was not refused.
 - **The first fix was too wide.** An independent tester (a model) showed that it excused a loss if the callee died minutes after the push, or an hour after a cut of 1 s.
   A second reader showed that a dead peer still counted as a source of queries, and that a killed callee did not count as silent. Both are fixed, with a history each.
-- **Still too wide.** The rule also applies if a cut keeps the peer's query from the callee's home.
+- **Three more errors,** found by second readers. The rule excused a loss although a cut kept every query from the callee's home. It took a regional member without `caller_region` for one outside its
+  region. It also took a phone's last kill for the end of its call, so a second kill hid a loss or caused a false report. Each has a history that the earlier checker judged wrongly.

@@ -60,7 +60,7 @@ func New(symbols *history.Symbols) *Checker {
 		rollCall: rollCall{
 			failures: make(map[history.Identity][]rollCallFailure), reached: make(map[history.Identity]bool), refusals: make(map[history.Identity]*replay.Call),
 		},
-		reports: reports{inboxes: make(map[history.Identity]*inbox), latest: make(map[uint64]reportTimes), refusalTime: math.MinInt64},
+		reports: reports{killTimes: make(map[replay.PhoneID][]time.Duration), inboxes: make(map[history.Identity]*inbox), latest: make(map[uint64]reportTimes), refusalTime: math.MinInt64},
 	}
 }
 

@@ -31,7 +31,7 @@ func (c *Checker) listConnectedCalls(dues []dueReport) map[history.Identity][]*r
 }
 
 // mayBePushOfQuery reports whether push may have been requested by the peer in one of connectedCalls. That peer must still be in its call,
-// and the pushed phone must have been silent for timing.SilenceTimeout: its process has died, or a cut separates them or has just ended.
+// must have started to query, and must have reached the home of the pushed phone since.
 func (c *Checker) mayBePushOfQuery(push *history.Event, connectedCalls []*replay.Call) bool {
 	acceptTime := push.Time - push.Delay
 	return slices.ContainsFunc(connectedCalls, func(call *replay.Call) bool {
@@ -39,26 +39,43 @@ func (c *Checker) mayBePushOfQuery(push *history.Event, connectedCalls []*replay
 		if call.Callee == push.Identity {
 			side, peerSide = peerSide, side
 		}
-		isSilent := c.getDeathTime(call, side) <= acceptTime-timing.SilenceTimeout ||
-			slices.ContainsFunc(c.state.Cuts, func(cut replay.Cut) bool {
-				return max(cut.StartTime, call.Times[replay.Outcome])+timing.SilenceTimeout <= min(cut.EndTime, acceptTime) &&
-					cut.EndTime >= acceptTime-timing.SilentProbeInterval && c.state.CrossesBorder(call, cut.Region, acceptTime)
-			})
-		return isSilent && min(call.Times[replay.GetEndStep(peerSide)], c.getDeathTime(call, peerSide)) >= acceptTime-usualPushLag
+		queryTime := c.getFirstQueryTime(call, side, acceptTime)
+		return queryTime <= acceptTime && min(call.Times[replay.GetEndStep(peerSide)], c.getDeathTime(call, peerSide)) >= acceptTime-usualPushLag &&
+			!c.state.IsCutOffFromPeerHome(call, peerSide, max(queryTime, acceptTime-timing.PushLifetime)-2*c.maxSkew, acceptTime+2*c.maxSkew)
 	})
 }
 
-// getDeathTime returns when the process at side lost power or was last killed without having left call, or replay.Never.
+// getFirstQueryTime returns when the phone at side of call had been silent for timing.SilenceTimeout, or replay.Never. Its process must
+// have died, or a cut must separate the parties at acceptTime or have just ended.
+func (c *Checker) getFirstQueryTime(call *replay.Call, side history.Side, acceptTime time.Duration) time.Duration {
+	queryTime := replay.Never
+	if deathTime := c.getDeathTime(call, side); deathTime != replay.Never {
+		queryTime = deathTime + timing.SilenceTimeout
+	}
+	for _, cut := range c.state.Cuts {
+		silenceTime := max(cut.StartTime, call.Times[replay.Outcome]) + timing.SilenceTimeout
+		if silenceTime <= cut.EndTime && cut.EndTime >= acceptTime-timing.SilentProbeInterval && c.state.CrossesBorder(call, cut.Region, acceptTime) {
+			queryTime = min(queryTime, silenceTime)
+		}
+	}
+	return queryTime
+}
+
+// getDeathTime returns when the process at side lost power or was killed without having left call, or replay.Never.
 func (c *Checker) getDeathTime(call *replay.Call, side history.Side) time.Duration {
-	endStep, phone := replay.GetEndStep(side), c.state.GetPhone(call.Phones[side])
-	switch {
+	endStep, id, joinTime := replay.GetEndStep(side), call.Phones[side], call.Times[replay.Start]
+	if side == history.Callee {
+		joinTime = call.Times[replay.Ring] // An earlier kill has ended another process.
+	}
+	killTimes := c.reports.killTimes[id]
+	switch index, _ := slices.BinarySearch(killTimes, joinTime); {
 	case call.EndReasons[side] == history.ReasonPowerOff:
 		return call.Times[endStep]
 	case call.Has(endStep):
 		return replay.Never
-	case phone.LastKillTime >= call.Times[replay.Start]:
-		return phone.LastKillTime
+	case index < len(killTimes):
+		return killTimes[index]
 	default:
-		return phone.PowerOffTime
+		return c.state.GetPhone(id).PowerOffTime
 	}
 }

@@ -33,6 +33,8 @@ type reports struct {
 	// fetches holds, in time order, the acknowledgments of those identities in the last FetchTimeout.
 	fetches []history.Event
 	due     []dueReport
+	// killTimes holds the kills of each phone, in order.
+	killTimes map[replay.PhoneID][]time.Duration
 	// refusalTime is that of the latest outcome with the reason overload, or math.MinInt64.
 	refusalTime time.Duration
 }
@@ -73,6 +75,10 @@ func (c *Checker) observeReports(event *history.Event) {
 	r := &c.reports
 	for ; len(r.fetches) > 0 && event.Time-r.fetches[0].Time > FetchTimeout; r.fetches = r.fetches[1:] {
 		c.completeFetch(&r.fetches[0])
+	}
+	if event.Kind == history.KindKilled {
+		id := replay.PhoneID{Identity: event.Identity, Incarnation: event.Incarnation}
+		r.killTimes[id] = append(r.killTimes[id], event.Time)
 	}
 	switch event.Kind {
 	case history.KindPush:
@@ -208,7 +214,7 @@ func (c *Checker) listAttempts(due *dueReport) (calls []*replay.Call) {
 	}
 	if due.evidence.Kind == history.KindPush && !slices.ContainsFunc(calls, func(call *replay.Call) bool {
 		requestTime := due.evidence.Time - due.evidence.Delay
-		return c.hasStartedByRequest(&due.evidence, call) && !c.state.IsCutOffFromCalleeHome(call, call.Times[replay.Start]-2*c.maxSkew, requestTime+2*c.maxSkew)
+		return c.hasStartedByRequest(&due.evidence, call) && !c.state.IsCutOffFromPeerHome(call, history.Caller, call.Times[replay.Start]-2*c.maxSkew, requestTime+2*c.maxSkew)
 	}) {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,10 +39,15 @@ func (s *State) applyTravel(event *history.Event) {
 	s.travels[event.Identity] = append(s.travels[event.Identity], travel{event.Time, event.Region})
 }
 
+// getRegion returns the region of the phone at side. If the history omits it, a regional member is in the region of its home.
+func (c *Call) getRegion(side history.Side) history.Region {
+	return cmp.Or(c.Regions[side], c.Homes[side])
+}
+
 // CrossesBorder reports whether the path of call had points both in region and outside it, at any time from its start to
 // endTime. Those points are the two phones and their homes.
 func (s *State) CrossesBorder(call *Call, region history.Region, endTime time.Duration) bool {
-	points := slices.Concat(call.Regions[:], call.Homes[:])
+	points := append([]history.Region{call.getRegion(history.Caller), call.getRegion(history.Callee)}, call.Homes[:]...)
 	for _, moved := range slices.Concat(s.travels[call.Phones[history.Caller].Identity], s.travels[call.Callee]) {
 		if call.Times[Start] <= moved.time && moved.time <= endTime {
 			points = append(points, moved.region)
@@ -50,18 +56,20 @@ func (s *State) CrossesBorder(call *Call, region history.Region, endTime time.Du
 	return slices.Contains(points, region) && slices.ContainsFunc(points, func(point history.Region) bool { return point != region })
 }
 
-// IsCutOffFromCalleeHome reports whether one cut has separated the caller of call, or the caller's home, from the callee's home for all
+// IsCutOffFromPeerHome reports whether one cut has separated the phone at side of call, or its home, from the other party's home for all
 // of the time from startTime to endTime.
-func (s *State) IsCutOffFromCalleeHome(call *Call, startTime, endTime time.Duration) bool {
-	hasTraveled := slices.ContainsFunc(s.travels[call.Phones[history.Caller].Identity], func(moved travel) bool {
-		return startTime <= moved.time && moved.time <= endTime
+func (s *State) IsCutOffFromPeerHome(call *Call, side history.Side, startTime, endTime time.Duration) bool {
+	sender, peerHome := call.Phones[history.Caller].Identity, call.Homes[history.Callee]
+	if side == history.Callee {
+		sender, peerHome = call.Callee, call.Homes[history.Caller]
+	}
+	hasTraveled := slices.ContainsFunc(s.travels[sender], func(moved travel) bool {
+		return min(startTime, call.Times[Start]) <= moved.time && moved.time <= endTime
 	})
 	return slices.ContainsFunc(s.Cuts, func(cut Cut) bool {
-		isSeparated := func(point history.Region) bool {
-			return (point == cut.Region) != (call.Homes[history.Callee] == cut.Region)
-		}
+		isSeparated := func(point history.Region) bool { return (point == cut.Region) != (peerHome == cut.Region) }
 		return cut.StartTime < startTime && endTime < cut.EndTime &&
-			(isSeparated(call.Homes[history.Caller]) || !hasTraveled && isSeparated(call.Regions[history.Caller]))
+			(isSeparated(call.Homes[side]) || !hasTraveled && isSeparated(call.getRegion(side)))
 	})
 }
 
