@@ -42,11 +42,16 @@ func (v Verdict) getScreening() phone.Screening {
 	}
 }
 
-func adaptPreview(previewCall func(caller Peer) Verdict) func(phone.Caller) phone.Screening {
+func (p *Phone) adaptPreview(previewCall func(caller Peer) Verdict) func(phone.Caller) phone.Screening {
 	if previewCall == nil {
 		return nil
 	}
-	return func(caller phone.Caller) phone.Screening { return previewCall(newPeer(caller)).getScreening() }
+	return func(caller phone.Caller) phone.Screening {
+		if caller.Referral != nil {
+			p.hotline.operator.previewedSerial = hotline.ParseNote(caller.Referral.Note).Serial
+		}
+		return previewCall(newPeer(caller)).getScreening()
+	}
 }
 
 func (p *Phone) handleRing(now clock.Time, event *phone.Event) {

@@ -69,6 +69,8 @@ type savedOperator struct {
 // operator is the state of the reports to the hotline. At most one is in flight, so they arrive in order.
 type operator struct {
 	answeredKey hotline.Key
+	// previewedSerial is that of the latest referral that Options.PreviewCall has had.
+	previewedSerial uint64
 	// confirmed is the latest report that the hotline has answered. It is repeated at refreshTime.
 	confirmed              hotline.Report
 	refreshTime, retryTime clock.Time
@@ -184,15 +186,27 @@ func (c *Call) recordReferredResult() {
 		if c.phone.options.DeferRinging && !c.isRingConfirmed { // Nothing has rung, so the hotline skips this phone by itself.
 			return
 		}
-		if saved.UnansweredCount++; saved.UnansweredCount >= maxUnansweredRings && saved.State == OperatorAvailable {
-			saved.State, saved.Reason, saved.IsConfirmed = OperatorPaused, OperatorUnanswered, false
-		}
+		saved.countUnansweredCall()
 	default:
 		if o := &c.phone.hotline.operator; c.result.Reason == ReasonDeclined {
 			o.declines = append(o.declines, decline{c.referralKey, c.peer.Address, clock.Now().Add(timing.OperatorDeclineMemory)})
 		}
 	}
 	c.phone.saveOperator(saved)
+}
+
+func (s *savedOperator) countUnansweredCall() {
+	if s.UnansweredCount++; s.UnansweredCount >= maxUnansweredRings && s.State == OperatorAvailable {
+		s.State, s.Reason, s.IsConfirmed = OperatorPaused, OperatorUnanswered, false
+	}
+}
+
+// recordPreviewResult follows the report of a referral. One that the user has been shown until its timeout counts like a ring.
+func (p *Phone) recordPreviewResult(report *phone.Event) {
+	if saved := p.store.state.Operator; report.HasTimedOut && hotline.ParseNote(report.Caller.Referral.Note).Serial == p.hotline.operator.previewedSerial {
+		saved.countUnansweredCall()
+		p.saveOperator(saved)
+	}
 }
 
 // deriveReport returns the phone's state, and whether that includes a referral that still rings.
@@ -207,11 +221,15 @@ func (p *Phone) deriveReport() (report hotline.Report, isRinging bool) {
 	return report, isRinging
 }
 
-// isReportPending reports whether the phone can reach its hotline, and has news for it.
+// isReportPending reports whether the phone can reach its hotline, and has news for it. One that only previews calls reports
+// only its own pause.
 func (p *Phone) isReportPending() bool {
 	saved := &p.store.state.Operator
-	if state := p.getState(); saved.Hotline.IsZero() || p.options.PreviewCall != nil || state != lifecycle.StateOnline {
+	if saved.Hotline.IsZero() || p.getState() != lifecycle.StateOnline {
 		return false
+	}
+	if p.options.PreviewCall != nil {
+		return !saved.IsConfirmed && saved.Reason == OperatorUnanswered
 	}
 	if !saved.IsConfirmed {
 		return true

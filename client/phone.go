@@ -176,7 +176,7 @@ func newPhone(store *store, certificate identity.Certificate, options Options, e
 		FetchDirectory:      enrollment == nil || enrollment.Code != nil,
 		NeedsDirectoryKey:   func() bool { return p.isRouteProvisional },
 		Enrollment:          enrollment,
-		PreviewCall:         adaptPreview(options.PreviewCall),
+		PreviewCall:         p.adaptPreview(options.PreviewCall),
 	})
 	config := phone.Config{
 		PrivateKey: store.profile.getPrivateKey(), Certificate: certificate, MaxCalls: options.MaxCalls,

@@ -94,6 +94,7 @@ func (p *Phone) AcknowledgeDroppedCalls(count int) error {
 
 func (p *Phone) handleReport(now clock.Time, event *phone.Event) {
 	if event.Caller.Referral != nil { // The hotline has kept that caller for another operator.
+		p.recordPreviewResult(event)
 		p.core.AcknowledgeCall(now, event.Call)
 		return
 	}

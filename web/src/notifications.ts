@@ -3,7 +3,7 @@ import type { Session } from "./session.ts";
 import { direction, language, translate } from "./strings.ts";
 
 /** A notification replaces the one with the same tag. */
-export type NotificationTag = "call" | "missed" | "idle" | "subscription";
+export type NotificationTag = "call" | "missed" | "idle" | "subscription" | "operator";
 
 /** What the user chose in the notification of a call. The service worker passes it to the pages. */
 export interface CallChoice {
@@ -54,6 +54,10 @@ export class Notifications {
 
   showSubscriptionFailure(): Promise<void> {
     return this.#show(translate("appName"), { tag: "subscription", body: translate("notificationReopen"), requireInteraction: true });
+  }
+
+  showOperatorPause(): Promise<void> {
+    return this.#show(translate("appName"), { tag: "operator", body: translate("notificationPaused"), requireInteraction: true });
   }
 
   async isAnyShown(ignoredTag?: NotificationTag): Promise<boolean> {

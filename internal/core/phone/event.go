@@ -43,7 +43,7 @@ const (
 	// EventDroppedReports reports that the identity's inbox was full: Count, which includes the counts of earlier events
 	// until AcknowledgeDroppedReports.
 	EventDroppedReports
-	// EventCallReport reports an attempt that has not rung in this process, and never will: Call, Caller, Time, IsUnconfirmed.
+	// EventCallReport reports an attempt that has not rung in this process, and never will: Call, Caller, Time, IsUnconfirmed, HasTimedOut.
 	// Each later process repeats it until AcknowledgeCall.
 	EventCallReport
 
@@ -116,6 +116,8 @@ type Event struct {
 	IsUpdateUnconfirmed bool
 	// IsUnconfirmed is set if an earlier process or another device may have rung. Otherwise the call is known to be missed.
 	IsUnconfirmed bool
+	// HasTimedOut is set if this process has seen the reported attempt reach its caller's timeout.
+	HasTimedOut bool
 	// isPartial is set for the difference of a directory.
 	isPartial bool
 	// Time is the minute at which the callee's lighthouse received the attempt.

@@ -160,6 +160,7 @@ func (p *Phone) ResumePostponedInvites(now clock.Time) {
 
 // releaseInvite decides that an undecided invite will not ring.
 func (t *callTable) releaseInvite(now clock.Time, attempt *incomingAttempt) {
+	attempt.HasTimedOut = attempt.HasTimedOut || now >= attempt.Invite.getExpiryTime()
 	if opened := attempt.Invite.opened; opened != nil && t.phone.screenCaller(opened.caller).isBlocked() {
 		t.incoming.Acknowledge(now, attempt)
 	} else {
@@ -221,7 +222,7 @@ func (t *callTable) handleBlindCancel(now clock.Time, via path, delivery *signal
 	}
 	attempt := t.incoming.FindOrInsert(now, b.id)
 	t.incoming.RecordDelivery(attempt, delivery)
-	attempt.HasYielded = b.hasYielded
+	attempt.HasYielded, attempt.HasTimedOut = b.hasYielded, attempt.HasTimedOut || b.isTimeout
 	switch {
 	case attempt.Invite != nil && attempt.Invite.opened != nil:
 		t.releaseInvite(now, attempt)

@@ -99,6 +99,7 @@ func (t *callTable) screenReport(now clock.Time, attempt *incomingAttempt, repor
 	}
 	t.phone.emitEvent(Event{
 		Kind: EventCallReport, Call: attempt.ID, Side: SideCallee, Caller: report.Caller, Time: report.Time, IsUnconfirmed: report.IsUnconfirmed,
+		HasTimedOut: attempt.HasTimedOut,
 	})
 }
 

@@ -121,6 +121,7 @@ export class BackgroundPhone {
     const deadline = Date.now() + maxRunMillis;
     phone.on("preview", (caller, isDeclined) => this.#handlePreview(session, caller, isDeclined));
     for (const address of this.#declinedAddresses) await phone.declinePreview(address);
+    const wasPaused = phone.status.operator.reason === "unanswered";
     const connection = session.connect().then(() => true);
     if (!(await Promise.race([connection, sleep(connectTimeoutMillis)]))) {
       if (this.#shownAddresses.size === 0 && !takeover.aborted) await this.#notifications.showPossibleCall();
@@ -133,6 +134,7 @@ export class BackgroundPhone {
       await sleep(pollIntervalMillis);
     }
     if (takeover.aborted) return;
+    if (!wasPaused && phone.status.operator.reason === "unanswered") await this.#notifications.showOperatorPause();
     await session.suspend();
     if (!takeover.aborted && Date.now() - this.#activityTime >= quietPeriodMillis) await this.#notifications.close("call");
   }

@@ -91,6 +91,8 @@ type Attempt[Invite any] struct {
 	Refusal uint8
 	// HasYielded is set if the caller's CANCEL states that its phone rings for a call of this one.
 	HasYielded bool
+	// HasTimedOut is set if the caller's timeout has ended the attempt before a claim.
+	HasTimedOut bool
 
 	state State
 	// isShown is set once the application has had the ring or the report, and hasRung if it was the ring.
