@@ -6,5 +6,6 @@
   The phone's budget for rejections assumed one call, so the hotline exceeded its quota, and routers dropped referrals and batches. A standby that had not connected yet counted as a caller.
 - **Fix.** The hotline decides once on each invite, and refuses the excess as busy. Its phone counts its frames, and gives admissions and rejections only what its calls leave. A standby's proof, a ticket and a ringing callback take precedence.
   An operator repeats a refused report after 300 ms. A first version asked the queue for its callbacks under the phone's mutex, and deadlocked in a rush.
+  A second had no allowance for a burst, and refused 14 of 200 callers who dialed within 2 s.
 - **Cost.** A caller beyond the burst gets `busy` instead of a late position. While operators take three calls a second, the hotline admits only about five callers a second.
 - **Tests.** `TestAdmissionKeepsTheFramesForAFloodOfInvitesWithinTheQuota`, `TestRushRefusesNewCallersAndNoOperatorOrStandby`.

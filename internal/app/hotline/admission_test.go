@@ -17,10 +17,14 @@ func TestRushRefusesNewCallersAndNoOperatorOrStandby(t *testing.T) {
 		require.NoError(t, err)
 		return client.Peer{Address: address}
 	}
-	h, operator, member := &Hotline{joinPacer: rate.NewLimiter(rate.Limit(1e-3), 1)}, newPeer(1), newPeer(2)
+	h, operator, member := &Hotline{joinPacer: rate.NewLimiter(rate.Limit(1e-3), 1), burstLimiter: newBurstLimiter()}, newPeer(1), newPeer(2)
 	h.SetOperators([]string{operator.Address.String()})
 	standbyRequest := hotline.Message{Kind: hotline.KindStandby, Data: h.keys.createStandbyProof(member.Address.String())}.Encode()
 	rejoin := hotline.Message{Kind: hotline.KindRejoin, Ticket: h.keys.sealTicket(1)}.Encode()
+	h.burstLimiter.SetLimit(1e-3)
+	for range 200 {
+		require.True(t, h.admitCall(member, nil, false), "a burst needs no spare quota")
+	}
 	require.True(t, h.admitCall(member, nil, true))
 	require.False(t, h.admitCall(member, nil, false))
 	require.True(t, h.admitCall(member, rejoin, false))

@@ -70,6 +70,7 @@ type Hotline struct {
 	standbyPhone *client.Phone
 	keys         keys
 	joinPacer    *rate.Limiter
+	burstLimiter *rate.Limiter
 	// operators is sorted. No block applies to them or to lastStandby.
 	operators   atomic.Pointer[[]string]
 	lastStandby atomic.Pointer[client.Address]
@@ -105,7 +106,8 @@ func Open(config Config, operators []string) (*Hotline, error) {
 	}
 	h := &Hotline{
 		config: config, keys: keys(config.Profile.DeriveKey("hotline")), joinPacer: rate.NewLimiter(rate.Every(timing.QueueJoinInterval), joinBurst),
-		role: RoleStarting, sessions: map[queue.SessionID]*session{}, progress: make(chan struct{}), store: store{writeRequests: make(chan struct{}, 1)},
+		burstLimiter: newBurstLimiter(),
+		role:         RoleStarting, sessions: map[queue.SessionID]*session{}, progress: make(chan struct{}), store: store{writeRequests: make(chan struct{}, 1)},
 	}
 	h.SetOperators(operators)
 	options := h.getPhoneOptions()
