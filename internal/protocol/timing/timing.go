@@ -511,9 +511,10 @@ const (
 	MaxWebSocketLifetime = 5 * time.Minute
 	// KeyUpdateTimeout is the longest time for which the WebSocket of a silent phone keeps showing its traffic.
 	KeyUpdateTimeout = 8 * time.Second
-	// UnattachedWebSocketTimeout closes a silent WebSocket that no attachment uses. It lets a phone obey
-	// MaxRetryAfter.
-	UnattachedWebSocketTimeout = MaxRetryAfter + 10*time.Second
+	// UnattachedWebSocketTimeout closes a silent WebSocket that no attachment uses. Like an unproven attachment, it shows a wake.
+	UnattachedWebSocketTimeout = InitialLeaseDuration
+	// MaxWebSocketExtension extends that timeout until the HTTP upgrade, and bounds its extension by a retry_after.
+	MaxWebSocketExtension = MaxRetryAfter + 2*time.Second
 	// AdmissionMemory is how long admission keeps its state without a request.
 	AdmissionMemory = 2 * AdmissionHold
 )

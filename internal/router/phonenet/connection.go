@@ -38,7 +38,7 @@ type connection struct {
 
 	// isAttached and isRegistered describe the attachments that used the connection at the last markAttachedConnections.
 	isAttached, isRegistered bool
-	// The silence so far in each of the two states that time out. Each is zero outside its state.
+	// The silence so far in each of the two states that time out. Each is zero outside its state. A negative value extends the timeout.
 	unerasedSilence, unattachedSilence time.Duration
 	// acknowledgedByteCount is the socket's count at the last sweep that left the connection unerased, and otherwise zero.
 	acknowledgedByteCount uint64
@@ -63,6 +63,15 @@ func (c *connection) HandleMessage(packet []byte) {
 	c.unattachedSilence = 0
 	c.isOutputSuspended = c.isOutputSuspended && c.session.IsAwaitingKeyUpdate()
 	c.owner.core.HandlePacket(clock.Now(), c.getEndpoint(), packet)
+}
+
+// extendTimeout keeps an unattached connection open while its phone obeys the retry_after in packet, if there is one. A second
+// TLS handshake would add to the overload that has caused it.
+func (c *connection) extendTimeout(packet []byte) {
+	var reply access.Packet
+	if !c.isAttached && reply.Parse(packet) && reply.Kind == access.PacketCookie {
+		c.unattachedSilence = -min(reply.RetryAfter*3/2, timing.MaxWebSocketExtension)
+	}
 }
 
 func (c *connection) WriteRecord(record []byte) {
@@ -119,7 +128,11 @@ func (c *connection) advanceTimers() bool {
 // receiveBytes passes data to the session. Input restarts the timeout of a key update only if the phone is also receiving,
 // since the request may be queued behind a description on a thin link. A keepalive alone does not show that.
 func (c *connection) receiveBytes(data []byte) error {
+	wasUpgraded := c.session.IsUpgraded()
 	err := c.session.Receive(data)
+	if !wasUpgraded && c.session.IsUpgraded() {
+		c.unattachedSilence = 0
+	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		c.owner.metrics.CountDrop("websocket_bad_request")
 	}

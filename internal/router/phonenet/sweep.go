@@ -54,7 +54,7 @@ func (w *webSockets) runSweeps(ctx context.Context) {
 			w.runSweep(ctx)
 		}
 		isEmpty := false
-		if !w.loop.Call(ctx, func() { w.markAttachedConnections(); isEmpty = w.connectionCount == 0 }) {
+		if !w.loop.Call(ctx, func() { isEmpty = w.connectionCount == 0 }) {
 			return
 		}
 		emptyCount++
@@ -68,7 +68,7 @@ func (w *webSockets) runSweeps(ctx context.Context) {
 func (w *webSockets) runSweep(ctx context.Context) {
 	start, nextOffset := time.Now(), time.Duration(0)
 	serveBatch := func() { nextOffset = w.continueSweep(time.Since(start)) }
-	isRunning := w.loop.Call(ctx, func() { w.startSweep(); serveBatch() })
+	isRunning := w.loop.Call(ctx, func() { w.markAttachedConnections(); w.startSweep(); serveBatch() })
 	for isRunning {
 		select {
 		case <-time.After(time.Until(start.Add(nextOffset))):
@@ -196,7 +196,7 @@ func (w *webSockets) renewConnection(c *connection) (isRenewed bool) {
 func (w *webSockets) markAttachedConnections() {
 	for c := range w.visitConnections {
 		if c.isAttached {
-			// If the attachment's lease has ended, the phone has been silent for minutes.
+			// The connection ends with its attachment, unless a message arrives before the sweep serves it.
 			c.unattachedSilence = timing.UnattachedWebSocketTimeout
 		}
 		c.isAttached, c.isRegistered = false, false

@@ -105,6 +105,7 @@ func (w *webSockets) adoptConnection(socket establishedSocket) {
 		return
 	}
 	c.owner, c.source, c.session = w, socket.source, *socket.session
+	c.unattachedSilence = -timing.MaxWebSocketExtension
 	c.session.Start(c, &w.scratch)
 	// The session of an unlisted portal already holds the HTTP request.
 	if c.watchSocket(unix.EPOLL_CTL_ADD) != nil || c.session.GetBufferedSize() > 0 && c.receiveBytes(nil) != nil {
@@ -147,6 +148,7 @@ func (w *webSockets) sendPacket(to *access.Endpoint, packet []byte) {
 	case len(packet) > access.MaxPacketSize:
 		w.metrics.CountDrop("websocket_oversized_packet")
 	default:
+		c.extendTimeout(packet)
 		c.session.Send(packet)
 	}
 }

@@ -203,25 +203,12 @@ func TestHeaviestSourceLosesItsConnections(t *testing.T) {
 }
 
 func TestSilentConnectionsTimeOut(t *testing.T) {
-	// connectAndErase returns once the phone has answered the key update.
-	connectAndErase := func(p *testPortal, packet string) {
-		phone := p.connectPhone(packet)
-		phone.CloseRead(t.Context())
-		require.Eventually(t, func() (isErased bool) {
-			p.Call(t.Context(), func() {
-				for c := range p.visitConnections {
-					isErased = c.session.EraseHistory()
-				}
-			})
-			return isErased
-		}, time.Minute, time.Millisecond)
-	}
 	p := startPortal(t, 8)
-	connectAndErase(p, "probe")
+	p.connectSilentPhone("probe")
 	require.Equal(t, 1, p.sweepFor(timing.UnattachedWebSocketTimeout))
 	require.Zero(t, p.sweepFor(timing.ErasureInterval))
 
-	connectAndErase(p, "attach")
+	p.connectSilentPhone("attach")
 	require.Equal(t, 1, p.sweepFor(time.Hour))
 	p.Call(t.Context(), func() { clear(p.attachments) })
 	require.Zero(t, p.sweepFor(timing.ErasureInterval), "the connection must end with the lease of its attachment")
