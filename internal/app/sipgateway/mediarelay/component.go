@@ -1,6 +1,7 @@
 package mediarelay
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"net/netip"
@@ -23,8 +24,23 @@ type route struct {
 	softphone, peer netip.AddrPort
 	// source replaces softphone for one that describes one address and sends from another.
 	source netip.AddrPort
+	// formerSoftphone is the address in the previous description. As source, it is either a softphone that now describes
+	// its NAT, or a PBX that has moved the media, so softphone gets the packets too.
+	formerSoftphone netip.AddrPort
 	// refusedPeer has no permission. It gets no packets, because each would make the TURN client ask again.
 	refusedPeer netip.AddrPort
+}
+
+// listSoftphoneDestinations returns where the peer's packets go. An unused element is invalid.
+func (r route) listSoftphoneDestinations() [2]netip.AddrPort {
+	switch {
+	case !r.source.IsValid():
+		return [2]netip.AddrPort{r.softphone}
+	case r.source == r.formerSoftphone:
+		return [2]netip.AddrPort{r.source, r.softphone}
+	default:
+		return [2]netip.AddrPort{r.source}
+	}
 }
 
 // component forwards the RTP or the RTCP of one stream, between a local socket and an allocation.
@@ -39,7 +55,7 @@ type component struct {
 	route route
 	// mappedHost is the source of the softphone's SIP messages if route.softphone is an address of a NAT, as after STUN.
 	mappedHost netip.Addr
-	// formerSource is route.source under the previous description. Its packets may still be in flight.
+	// formerSource is the source under the previous description. Its packets may still be in flight.
 	formerSource netip.AddrPort
 }
 
@@ -70,8 +86,8 @@ func (c *component) setDestinations(softphone, peer netip.AddrPort, softphoneHos
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if softphone != c.route.softphone {
-		c.formerSource, c.mappedHost = c.route.source, netip.Addr{}
-		c.route.softphone, c.route.source = softphone, netip.AddrPort{}
+		c.formerSource, c.mappedHost = cmp.Or(c.route.source, c.route.softphone), netip.Addr{}
+		c.route.formerSoftphone, c.route.softphone, c.route.source = c.route.softphone, softphone, netip.AddrPort{}
 		if softphone.Addr() != softphoneHost && !isLocalAddress(softphone.Addr()) {
 			c.mappedHost = softphoneHost
 		}
@@ -96,6 +112,9 @@ func (c *component) replaceAllocation(next *turnclient.Allocation) {
 func (c *component) admitSource(source netip.AddrPort) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.mappedHost.IsValid() && source.Addr() == c.route.softphone.Addr() { // The described address is not that of a NAT.
+		c.mappedHost, c.route.source = netip.Addr{}, netip.AddrPort{}
+	}
 	isMapped := source.Addr() == c.mappedHost || source.Addr().IsLoopback() && c.mappedHost.IsLoopback()
 	hasDescribedPort := source.Addr().IsLoopback() && source.Port() == c.route.softphone.Port()
 	if (isMapped || hasDescribedPort) && (!c.route.source.IsValid() || isMapped && c.route.source == c.formerSource) {
@@ -133,11 +152,13 @@ func (c *component) forwardToSoftphone(a *turnclient.Allocation) {
 			return
 		}
 		current := c.getRoute()
-		if current.source.IsValid() {
-			current.softphone = current.source
+		if turnclient.ConvertAddress(source) != current.peer || !isMedia(buffer[:size]) {
+			continue
 		}
-		if turnclient.ConvertAddress(source) == current.peer && isMedia(buffer[:size]) && isDestination(current.softphone) {
-			_, _ = c.socket.WriteToUDPAddrPort(buffer[:size], current.softphone) // A failure is a loss.
+		for _, destination := range current.listSoftphoneDestinations() {
+			if isDestination(destination) {
+				_, _ = c.socket.WriteToUDPAddrPort(buffer[:size], destination) // A failure is a loss.
+			}
 		}
 	}
 }

@@ -65,3 +65,19 @@ func TestOnlyTheSoftphonesHostSuppliesAMappedSource(t *testing.T) {
 	describe("127.0.0.1:4004", "127.0.0.2")
 	require.False(t, admit("127.0.0.2:4006"), "an address of this host is not mapped")
 }
+
+func TestMovedMediaReachesTheDescribedHost(t *testing.T) {
+	pbx, desk := netip.MustParseAddrPort("198.51.100.1:4000"), netip.MustParseAddrPort("198.51.100.2:5000")
+	for _, lateSource := range []netip.AddrPort{pbx, netip.AddrPortFrom(pbx.Addr(), 4100)} {
+		var c component
+		c.setDestinations(pbx, netip.AddrPort{}, pbx.Addr())
+		c.setDestinations(desk, netip.AddrPort{}, pbx.Addr())
+		c.admitSource(lateSource)
+		if lateSource == pbx {
+			require.Contains(t, c.getRoute().listSoftphoneDestinations(), desk, "a desk phone that sends nothing gets no media")
+		}
+		require.True(t, c.admitSource(desk))
+		require.False(t, c.admitSource(lateSource))
+		require.Equal(t, [2]netip.AddrPort{desk}, c.getRoute().listSoftphoneDestinations())
+	}
+}
