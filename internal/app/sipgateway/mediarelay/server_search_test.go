@@ -81,13 +81,24 @@ func runServerSearch(t *testing.T, roundTrip time.Duration, servers ...fakeServe
 func TestWorkingServerIsFoundOnASlowLink(t *testing.T) {
 	for _, roundTrip := range []time.Duration{0, 700 * time.Millisecond, 2 * time.Second, timing.MaxRoundTrip} {
 		requestTimeout := timing.TURNAllocationTimeout + 5*roundTrip
-		// Only the third URL passes, through a proxy. The frozen server responds once, and then the direct fallback times out too.
-		working := fakeServer{duration: 2*timing.TURNAttemptDelay + 5*roundTrip}
+		// Only the third URL passes, through a proxy: TCP, the proxy and the first request precede the first response.
+		// The frozen server responds once, and then the direct fallback times out too.
+		thirdURLDelay := 2 * min(timing.TURNSilentAttemptDelay+roundTrip, timing.TURNAttemptDelay)
+		working := fakeServer{duration: 2*timing.TURNAttemptDelay + 5*roundTrip, responseDelay: thirdURLDelay + 3*roundTrip}
 		frozen := fakeServer{duration: 2*timing.TURNAttemptDelay + 2*requestTimeout, err: os.ErrDeadlineExceeded}
 		require.Equal(t, searchResult{0, 0, roundTrip + working.duration}, runServerSearch(t, roundTrip, working, frozen))
 		expectedDuration := 2*roundTrip + 2*timing.TURNAttemptDelay + requestTimeout + working.duration
 		require.Equal(t, searchResult{1, 1, expectedDuration}, runServerSearch(t, roundTrip, frozen, working))
 		result := runServerSearch(t, roundTrip, frozen, frozen)
+		require.Equal(t, -1, result.serverIndex)
+		require.Equal(t, 2, result.failureCount)
+
+		silent := frozen
+		silent.responseDelay = time.Hour
+		require.Equal(t, searchResult{0, 0, roundTrip + working.duration}, runServerSearch(t, roundTrip, working, silent))
+		expectedDuration = 2*roundTrip + thirdURLDelay + timing.TURNResponseTimeout + 3*roundTrip + working.duration
+		require.Equal(t, searchResult{1, 1, expectedDuration}, runServerSearch(t, roundTrip, silent, working))
+		result = runServerSearch(t, roundTrip, silent, silent)
 		require.Equal(t, -1, result.serverIndex)
 		require.Equal(t, 2, result.failureCount)
 	}
