@@ -168,13 +168,18 @@ func (s *session) isSoftphoneOutdated() bool {
 // isAnswerDue reports whether the ACK of the first INVITE, which had no offer, awaits the peer's description.
 func (s *session) isAnswerDue() bool { return s.pendingInvite != nil && s.pendingInvite.isInitial }
 
+func (s *session) sendDueAnswer(answer []byte) {
+	s.takePendingInvite().sendAcknowledgment(s.translator.translateForSoftphone(answer))
+	s.atSoftphone.peer = answer
+}
+
 func (s *session) handlePeerOffer(ctx context.Context, offer []byte) {
 	switch {
 	case len(offer) == 0:
 		_ = s.call.RejectUpdate() // It fails only if the call or the offer has ended.
 	case s.isAnswerDue():
-		s.takePendingInvite().sendAcknowledgment(s.translator.translateForSoftphone(offer))
-		s.atSoftphone.peer, s.peerOffer = offer, &offer
+		s.sendDueAnswer(offer)
+		s.peerOffer = &offer
 		s.answerPeer(ctx)
 	default:
 		s.peerOffer, s.retryCount = &offer, 0
@@ -278,6 +283,10 @@ func (s *session) failReinvite() {
 }
 
 func (s *session) handleInviteTimeout() {
+	if s.isAnswerDue() && s.isCallback { // It puts the softphone on hold.
+		s.sendDueAnswer(s.atSoftphone.peer)
+		return
+	}
 	if s.isAnswerDue() {
 		s.takePendingInvite().sendAcknowledgment(rejectStreams(s.atSoftphone.softphone))
 		return

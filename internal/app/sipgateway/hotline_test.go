@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/emiago/sipgo/sip"
@@ -126,4 +127,36 @@ func TestCallbackReachesTheOperator(t *testing.T) {
 	requireTones(t, member, operator)
 	member.WriteLine("/hangup")
 	operator.WaitForLine("session closed")
+}
+
+const keyedOffer = "v=0\r\no=- 1 1 IN IP4 127.0.0.1\r\ns=-\r\nc=IN IP4 127.0.0.1\r\nt=0 0\r\nm=audio 4000 RTP/SAVP 0\r\n" +
+	"a=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:member\r\n"
+
+func TestCallbackGivesTheSoftphoneOnlyTheOperatorsKey(t *testing.T) {
+	t.Parallel()
+	for name, isOperatorLate := range map[string]bool{"in the ACK": false, "after a hold": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := clustertest.Start(t, cluster.Options{})
+			s := startSoftphone(t, network, "udp", localphone.DrawLoopbackAddress(), true)
+			s.register()
+			_ = s.stop()
+			operator := localphonetest.LogIn(t, network, "Operator", client.Options{DirectMedia: true})
+			hotline := startHotline(t, network, operator.GetAddress(), "1m")
+			runWithPhone(t, s.profile, func(phone *client.Phone) error { return phone.RequestCallback(localphonetest.NewContext(t), hotline) })
+			s.startGateway(password)
+			require.NoError(t, operator.SetOperatorState(localphonetest.NewContext(t), hotline, client.OperatorAvailable))
+			s.respond(s.expectInvite(), 200, keyedOffer, sip.NewHeader("Contact", "<sip:user@"+s.socket.LocalAddr().String()+">"))
+			call, method := localphonetest.Receive(t, operator.Incoming()), sip.ACK
+			if isOperatorLate {
+				require.True(t, s.receivesRequest(sip.Timer_B, func(request *sip.Request) bool {
+					require.NotContains(t, string(request.Body()), "a=crypto")
+					return request.IsAck()
+				}))
+				method = sip.INVITE
+			}
+			require.NoError(t, call.Answer(localphonetest.NewContext(t), []byte(strings.ReplaceAll(keyedOffer, "member", "operator"))))
+			require.Contains(t, string(s.expectRequest(method).Body()), "inline:operator")
+		})
+	}
 }

@@ -23,6 +23,8 @@ type session struct {
 	*bridge
 	// callDone is closed when the peer's side has ended, and then set to nil.
 	callDone <-chan struct{}
+	// isCallback is set if the dialog began with a hotline's callback.
+	isCallback bool
 	// atSoftphone and atPeer are the descriptions in effect at each side.
 	atSoftphone, atPeer descriptionPair
 	// atPeerBeforeAnswer is in effect again if the latest answer to the peer arrives too late.
