@@ -175,7 +175,7 @@ func (c *Call) GetEndReason() Reason {
 }
 
 // GetPeerSilence reports whether the peer has stopped responding, and returns a channel that is closed at
-// the next change. Silence never ends a call, because its media may still flow: hang up if it does not.
+// the next change. Silence never ends a connected call, because its media may still flow: hang up if it does not.
 // A call whose peer is silent does not count toward Options.MaxCalls.
 func (c *Call) GetPeerSilence() (isSilent bool, changed <-chan struct{}) {
 	c.phone.mutex.Lock()
@@ -193,7 +193,8 @@ func (c *Call) Acknowledge() error {
 }
 
 // ConfirmRinging tells the caller that an incoming call rings. It has no effect unless
-// Options.DeferRinging is set, or the second time.
+// Options.DeferRinging is set, or the second time. While GetPeerSilence reports the caller as silent, start no ring:
+// the caller may have left, so ConfirmRinging ends the call and returns ErrCallEnded.
 func (c *Call) ConfirmRinging() error {
 	return c.runOperation(func(core *phone.Phone, now clock.Time, id phone.CallID) error {
 		c.isRingConfirmed = true

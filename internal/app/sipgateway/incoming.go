@@ -117,6 +117,8 @@ type branch struct {
 	// softphone is the latest registration. If isRedirected is set, it is newer than the INVITE.
 	softphone    binding
 	isRedirected bool
+	// isTrying is set by a 100. isWithdrawn is set if the INVITE is cancelled only because the caller is silent.
+	isTrying, isWithdrawn bool
 	// ringing is the last provisional response above 100.
 	ringing *sip.Response
 	// responseTime is the clock.Time of the last response to the INVITE or a probe, or else of the INVITE.
@@ -163,18 +165,22 @@ type ringer struct {
 	hasRefusedMedia     bool
 	// hasObsoleteContact is set if a softphone does not know its contact, as between its restart and its REGISTER.
 	hasObsoleteContact bool
+	// While isCallerSilent is set, no INVITE is transmitted, and postponedSoftphones collects those that need one.
+	isCallerSilent      bool
+	postponedSoftphones []binding
 	// session is set once a softphone has answered.
 	session *session
 }
 
 // ringSoftphones sets r.session, or else ends the call.
 func (r *ringer) ringSoftphones(ctx context.Context) {
+	silenceChanged := r.applyCallerSilence()
 	for _, softphone := range r.gateway.listSoftphones() {
 		r.addBranch(softphone, r.callID)
 	}
 	probeTicker := time.NewTicker(timing.SIPProbeInterval)
 	defer probeTicker.Stop()
-	for (len(r.branches) > 0 || r.isAwaitingRegistration()) && r.session == nil && !r.isDeclined && ctx.Err() == nil && !isClosed(r.call.Done()) {
+	for (len(r.branches)+len(r.postponedSoftphones) > 0 || r.isAwaitingRegistration()) && r.session == nil && !r.isDeclined && ctx.Err() == nil && !isClosed(r.call.Done()) {
 		r.storeBranches()
 		select {
 		case event := <-r.responses:
@@ -183,6 +189,8 @@ func (r *ringer) ringSoftphones(ctx context.Context) {
 			r.handleRequest(t)
 		case change := <-r.changes:
 			r.handleChange(change)
+		case <-silenceChanged:
+			silenceChanged = r.applyCallerSilence()
 		case <-r.verificationTimeout:
 			r.verificationTimeout = nil
 			r.cancelBranches(r.hasFailedVerification)
@@ -236,6 +244,10 @@ func (r *ringer) storeBranches() {
 }
 
 func (r *ringer) addBranch(softphone binding, callID string) {
+	if r.isCallerSilent {
+		r.postponedSoftphones = append(slices.DeleteFunc(r.postponedSoftphones, softphone.hasSameSoftphone), softphone)
+		return
+	}
 	if !r.gateway.endpoint.HasCapacity() {
 		r.gateway.config.Logger.Warn("cannot ring a softphone, because too many SIP transactions are in progress")
 		r.isBusy = true
@@ -371,6 +383,8 @@ func (r *ringer) handleResponse(invite *clientInvite, response *sip.Response) {
 	}
 	switch {
 	case response.StatusCode == statusTrying.code: // A proxy sends it without having reached the softphone.
+		b.isTrying = true
+		r.withdrawBranchIfDue(invite, b)
 		return
 	case response.IsProvisional():
 		if b.ringing == nil {
@@ -383,6 +397,8 @@ func (r *ringer) handleResponse(invite *clientInvite, response *sip.Response) {
 		return
 	case response.IsSuccess():
 		r.startSession(invite, b, response)
+	case b.isWithdrawn && b.ringing == nil && response.StatusCode == statusTerminated.code:
+		r.addBranch(b.softphone, r.callID)
 	case isBusyResponse(response):
 		r.isBusy = true
 		defer r.verifyBranches()

@@ -21,6 +21,8 @@ type clientInvite struct {
 	transaction         *endpoint.ClientTransaction
 	transactionTime     time.Time
 	isInitial, hasOffer bool
+	// isPaused prevents every transmission of request.
+	isPaused bool
 	// viaBranch identifies the transaction.
 	viaBranch string
 	// abandoned is closed when the call takes no more responses.
@@ -63,7 +65,11 @@ func (b *bridge) sendInvite(d *dialog, offer []byte, headers ...sip.Header) *cli
 // cannot tell from a retransmission.
 func (b *bridge) startInviteTransaction(i *clientInvite, flow endpoint.Flow) {
 	i.transactionTime = time.Now()
-	i.transaction = i.endpoint.SendRequest(i.request.Clone(), flow, func(response *sip.Response) {
+	startTransaction := i.endpoint.SendRequest
+	if i.isPaused {
+		startTransaction = i.endpoint.ResumeRequest
+	}
+	i.transaction = startTransaction(i.request.Clone(), flow, func(response *sip.Response) {
 		if response == nil || i.handleResponse(response) {
 			select {
 			case b.responses <- inviteResponse{i, response}:
@@ -135,6 +141,22 @@ func (i *clientInvite) sendCancelIfDue() {
 		i.endpoint.SendRequest(i.cancelRequest, i.dialog.flow, ignoreResponse)
 		i.cancelRequest = nil
 	}
+}
+
+func (i *clientInvite) setPaused(isPaused bool) {
+	if i.isPaused = isPaused; isPaused {
+		i.transaction.StopRetransmissions()
+	} else {
+		i.transaction.ResumeRetransmissions()
+	}
+}
+
+// cancel sends the CANCEL, but leaves the responses to the call.
+func (i *clientInvite) cancel() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.isCancelled = true
+	i.sendCancelIfDue()
 }
 
 // abandon detaches the INVITE from its call. It must be called at most once. The CANCEL gets cancelHeaders.

@@ -153,7 +153,8 @@ func (c *call) advance(now clock.Time) {
 }
 
 func (c *call) checkDeadline(now clock.Time) {
-	if now < min(c.deadline, c.getDeferredRingTimer()) {
+	c.checkDeferredRing(now)
+	if now < c.deadline {
 		return
 	}
 	switch c.state {
@@ -164,8 +165,7 @@ func (c *call) checkDeadline(now clock.Time) {
 	case stateClaimPaused:
 		c.discardPausedClaim()
 	case stateRinging:
-		c.reportEnd(now, 0, ReasonTimeout)
-		c.close(now)
+		c.expireRing(now)
 	case stateConnected:
 		c.expireOffer(now)
 	case stateAnswered, stateEnded, stateClosed:

@@ -7,9 +7,14 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-// ConfirmRinging tells the caller that the call rings, if HostConfig.DeferRinging has prevented that.
+// ConfirmRinging tells the caller that the call rings, if HostConfig.DeferRinging has prevented that. It ends a call whose
+// caller is silent, because that caller may have left.
 func (p *Phone) ConfirmRinging(now clock.Time, id CallID) error {
 	c, err := p.calls.findActiveCall(id)
+	if err == nil && c.isRingDeferred() && c.isPeerSilent {
+		c.expireRing(now)
+		_, err = p.calls.findActiveCall(id)
+	}
 	if err == nil && c.isSuppressed {
 		c.isSuppressed, c.tenureCheckTime = false, now
 		c.scheduleProbe(now)
@@ -18,12 +23,33 @@ func (p *Phone) ConfirmRinging(now clock.Time, id CallID) error {
 	return err
 }
 
-// getDeferredRingTimer returns when a call that awaits ConfirmRinging ends, unless its caller transmits again.
+func (c *call) isRingDeferred() bool { return c.state == stateRinging && c.isSuppressed }
+
+// getDeferredRingTimer returns when the caller of a call that awaits ConfirmRinging becomes silent, and then when the call ends.
 func (c *call) getDeferredRingTimer() clock.Time {
-	if c.state != stateRinging || !c.isSuppressed {
+	switch lastTime := max(c.tenureCheckTime, c.receiveTime); {
+	case !c.isRingDeferred():
 		return clock.Never
+	case c.isPeerSilent:
+		return lastTime.Add(timing.DeferredCallTimeout)
+	default:
+		return lastTime.Add(timing.DeferredRingTimeout)
 	}
-	return max(c.tenureCheckTime, c.receiveTime).Add(timing.DeferredRingTimeout)
+}
+
+func (c *call) checkDeferredRing(now clock.Time) {
+	if now >= c.getDeferredRingTimer() && !c.isPeerSilent {
+		c.isPeerSilent = true
+		c.emitEvent(Event{Kind: EventPeerSilent})
+	}
+	if now >= c.getDeferredRingTimer() {
+		c.expireRing(now)
+	}
+}
+
+func (c *call) expireRing(now clock.Time) {
+	c.reportEnd(now, 0, ReasonTimeout)
+	c.close(now)
 }
 
 // Answer accepts a ringing call, and implies AcknowledgeCall. EventCalleeConnected or EventCallEnd follows, unless the
@@ -86,8 +112,8 @@ func (c *call) handleRepeatedInvite(now clock.Time, via path, delivery *signalin
 			c.deadline = c.attempt.Invite.getClaimDeadline(c.phone.visit.estimate.roundTrip)
 		}
 	}
-	if c.state == stateRinging && c.isSuppressed {
-		c.receiveTime = now
+	if c.isRingDeferred() {
+		c.recordPeerAlive(now)
 	}
 	switch {
 	case c.handleGrant(now, delivery):

@@ -62,7 +62,7 @@ const (
 	// IsUpdateUnconfirmed.
 	EventCallEnd
 	// EventPeerSilent reports that the peer has not responded for timing.SilenceTimeout. The call
-	// continues, but does not count toward Config.MaxCalls until EventPeerResponsive.
+	// continues, but does not count toward Config.MaxCalls until EventPeerResponsive. A deferred ring must not start meanwhile.
 	EventPeerSilent
 	// EventPeerResponsive reports a message from a peer that was silent.
 	EventPeerResponsive

@@ -21,5 +21,21 @@ func TestDeferredRingLastsOnlyWhileItsCallerTransmits(t *testing.T) {
 	require.True(t, call.IsActive(phone.SideCallee), "the call of a waiting caller has ended")
 	alice.PowerOff()
 	network.Run(10 * time.Second)
-	require.False(t, call.IsActive(phone.SideCallee), "the callee can still ring")
+	require.Error(t, call.ConfirmRinging(), "the callee can still ring")
+	require.False(t, call.IsActive(phone.SideCallee))
+}
+
+func TestDeferredRingEndsAfterItsCallersSilence(t *testing.T) {
+	t.Parallel()
+	network, alice, bob := startPair(t)
+	bob.DeferRinging = true
+	bob.Reboot()
+	network.WaitUntil(bob.IsRegistered)
+	call := alice.Call(bob)
+	network.WaitUntil(call.HasRung)
+	alice.PowerOff()
+	network.Run(14 * time.Second)
+	require.True(t, call.IsActive(phone.SideCallee), "the call does not outlast an outage of 11 s between two refreshes")
+	network.Run(4 * time.Second)
+	require.False(t, call.IsActive(phone.SideCallee))
 }

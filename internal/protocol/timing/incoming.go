@@ -27,9 +27,11 @@ const (
 	// CallerSilenceTimeout is the time after an invite's last delivery from which a callee sends nothing for it, except that a
 	// suspending one releases it. A later release would let a silent caller mark the callee at its portal.
 	CallerSilenceTimeout = 5 * time.Second
-	// DeferredRingTimeout ends a call whose ring is not confirmed, after the latest delivery of its invite. The callee may have missed
+	// DeferredRingTimeout is how long after the latest delivery of its invite a deferred ring may start. The callee may have missed
 	// the CANCEL, and must not start to ring 10 s after that. It covers one lost refresh.
 	DeferredRingTimeout = 2*MaxRefreshInterval + 2*time.Second
+	// DeferredCallTimeout ends such a call. It covers an outage as long as a caller's ReceiptTimeout, and a refresh interval on each side of it.
+	DeferredCallTimeout = ReceiptTimeout + 2*MaxRefreshInterval
 	// MaxGrantDelay is how long after a transmission its leader grants a claim. A later grant needs another transmission.
 	MaxGrantDelay = CoreLifetime + MaxFrameLifetime - FrameLifetime - MinGrantLifetime
 	// ClaimTimeout is how long after its caller's last message a callee on the slowest link repeats its claim.

@@ -230,6 +230,12 @@ func (t *ClientTransaction) RetransmitRequest() {
 // StopRetransmissions prevents every further transmission of the request. The transaction still delivers its responses.
 func (t *ClientTransaction) StopRetransmissions() { t.writer.omittedRequest.Store(t.machine.Origin()) }
 
+// ResumeRetransmissions reverts StopRetransmissions or the omission of ResumeRequest, and sends the request.
+func (t *ClientTransaction) ResumeRetransmissions() {
+	t.writer.omittedRequest.Store(nil)
+	t.RetransmitRequest()
+}
+
 func (e *Endpoint) handleResponse(response *sip.Response) {
 	key, _ := sip.ClientTxKeyMake(response) // No transaction has the empty key.
 	e.mutex.Lock()
