@@ -56,6 +56,10 @@ type OperatorStatus struct {
 	Reason  OperatorReason `json:"reason,omitempty"`
 	// IsConfirmed is set once the hotline has State.
 	IsConfirmed bool `json:"confirmed,omitempty"`
+	// IsRingerSilent is set, with Options.DeferRinging, once a hotline's call has timed out or was ignored without ConfirmRinging.
+	// The hotline then skips the phone like one that is off, until a call rings or connects, the phone is next online, or
+	// SetOperatorState is called.
+	IsRingerSilent bool `json:"-"`
 }
 
 // savedOperator is the part of deviceState that lets any process of a sleeping operator open its hotline's referrals.
@@ -179,14 +183,17 @@ func (c *Call) recordReferredRing(note hotline.Note) {
 
 func (c *Call) recordReferredResult() {
 	saved := c.phone.store.state.Operator
+	isUnconfirmed := c.phone.options.DeferRinging && !c.isRingConfirmed && c.isUnanswered
+	if isUnconfirmed && (c.result.Outcome == OutcomeTimedOut || c.keepsCallbackRequest) {
+		saved.IsRingerSilent = true
+	}
 	switch c.result.Outcome {
 	case OutcomeConnected:
 		saved.UnansweredCount, c.phone.hotline.operator.answeredKey = 0, c.referralKey
 	case OutcomeTimedOut:
-		if c.phone.options.DeferRinging && !c.isRingConfirmed { // Nothing has rung, so the hotline skips this phone by itself.
-			return
+		if !isUnconfirmed {
+			saved.countUnansweredCall()
 		}
-		saved.countUnansweredCall()
 	default:
 		if o := &c.phone.hotline.operator; c.result.Reason == ReasonDeclined {
 			o.declines = append(o.declines, decline{c.referralKey, c.peer.Address, clock.Now().Add(timing.OperatorDeclineMemory)})
@@ -236,17 +243,29 @@ func (p *Phone) isReportPending() bool {
 	}
 	report, isRinging := p.deriveReport()
 	previous := p.hotline.operator.confirmed
-	return !isRinging && report != previous && (saved.State != OperatorSignedOut || report.AnsweredKey != previous.AnsweredKey)
+	return !isRinging && !saved.IsRingerSilent && report != previous && (saved.State != OperatorSignedOut || report.AnsweredKey != previous.AnsweredKey)
 }
 
+// hasRungOrConnected reports whether a current call shows that the application can ring.
+func (p *Phone) hasRungOrConnected() bool {
+	for _, call := range p.calls {
+		if call.endReason == "" && (call.isRingConfirmed || call.result.Outcome == OutcomeConnected) {
+			return true
+		}
+	}
+	return false
+}
+
+// advanceOperator sends only a new state while IsRingerSilent is set, because each report resets the hotline's count of misses.
 func (p *Phone) advanceOperator(now clock.Time) {
 	saved, o := &p.store.state.Operator, &p.hotline.operator
+	saved.IsRingerSilent = saved.IsRingerSilent && p.getState() == lifecycle.StateOnline && !p.hasRungOrConnected()
 	o.declines = slices.DeleteFunc(o.declines, func(d decline) bool { return now >= d.expiry })
 	if saved.Hotline.IsZero() || o.isReporting || o.isClosing || o.isLoggingOut || now < o.retryTime {
 		return
 	}
 	report, isRinging := p.deriveReport()
-	isRefreshDue := now >= o.refreshTime && !isRinging && p.options.PreviewCall == nil && p.getState() == lifecycle.StateOnline
+	isRefreshDue := now >= o.refreshTime && !isRinging && !saved.IsRingerSilent && p.options.PreviewCall == nil && p.getState() == lifecycle.StateOnline
 	if !p.isReportPending() && !isRefreshDue {
 		return
 	}

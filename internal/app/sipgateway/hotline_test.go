@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/emiago/sipgo/sip"
 	"github.com/stretchr/testify/require"
@@ -13,6 +14,7 @@ import (
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/lab/localphone"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/testutil/clustertest"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
@@ -91,16 +93,30 @@ func TestOperatorIsToldOfAPause(t *testing.T) {
 	}
 }
 
-func TestOperatorWhoseSoftphoneIsDownIsNotPaused(t *testing.T) {
+func TestOperatorWhoseSoftphoneIsDownIsSkippedUntilItReturns(t *testing.T) {
 	t.Parallel()
 	s := startOperatorSoftphone(t)
-	for inviteCount := 0; inviteCount <= 3; {
-		request := s.receiveNew().(*sip.Request)
+	callIDs := map[string]bool{}
+	isNewInvite := func(request *sip.Request) bool {
 		require.NotEqual(t, sip.MESSAGE, request.Method, "%s", request.Body())
-		if request.IsInvite() {
-			inviteCount++
-		}
+		isNew := request.IsInvite() && !callIDs[request.CallID().Value()]
+		callIDs[request.CallID().Value()] = true
+		return isNew
 	}
+	require.True(t, s.receivesRequest(localphonetest.Timeout, isNewInvite))
+	for _, skipDuration := range []time.Duration{timing.OperatorRetryDelay, 2 * timing.OperatorRetryDelay} {
+		startTime := time.Now()
+		require.True(t, s.receivesRequest(localphonetest.Timeout, isNewInvite))
+		require.Greater(t, time.Since(startTime), skipDuration)
+	}
+	require.False(t, s.receivesRequest(timing.OperatorRetryDelay, isNewInvite))
+	// After three misses only a report brings another call.
+	require.True(t, s.receivesRequest(localphonetest.Timeout, func(request *sip.Request) bool {
+		if request.Method == sip.OPTIONS {
+			s.respond(request, 200, "")
+		}
+		return isNewInvite(request)
+	}))
 }
 
 func TestCallbackReachesTheOperator(t *testing.T) {

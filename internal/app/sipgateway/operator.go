@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 // operatorNotices explain the states that an operator has not chosen.
@@ -31,4 +32,44 @@ func (g *Gateway) reportOperatorState(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// restoreOperator tells the hotline when the softphone of a skipped operator has returned.
+func (g *Gateway) restoreOperator(ctx context.Context) {
+	for ctx.Err() == nil {
+		status, changed := g.phone.GetStatus()
+		if !status.Operator.IsRingerSilent || status.Operator.State != client.OperatorAvailable {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		if operator, hasReturned := g.waitForSoftphoneReturn(ctx); hasReturned {
+			_ = g.phone.SetOperatorState(ctx, operator.Hotline, operator.State) // The phone keeps trying, and its status has a refusal.
+		}
+	}
+}
+
+// waitForSoftphoneReturn probes for as long as the hotline skips an available operator. A proxy may respond for a softphone
+// that is down, so a response counts only after a probe without one, or after timing.SIPReportRetryInterval.
+func (g *Gateway) waitForSoftphoneReturn(ctx context.Context) (operator client.OperatorStatus, hasReturned bool) {
+	retryTime := time.Now().Add(timing.SIPReportRetryInterval)
+	for ctx.Err() == nil {
+		hasResponse := g.probeSoftphones(ctx)
+		status, _ := g.phone.GetStatus()
+		switch operator = status.Operator; {
+		case !operator.IsRingerSilent || operator.State != client.OperatorAvailable:
+			return operator, false
+		case !hasResponse:
+			retryTime = time.Time{}
+		case time.Now().After(retryTime):
+			return operator, true
+		}
+		select {
+		case <-time.After(timing.SIPProbeInterval):
+		case <-ctx.Done():
+		}
+	}
+	return operator, false
 }

@@ -28,6 +28,7 @@ func (g *Gateway) Serve(ctx context.Context, phone *client.Phone, logIn func(con
 	g.goroutines.Go(func() { g.logStatus(ctx) })
 	g.goroutines.Go(func() { g.deliverReports(ctx) })
 	g.goroutines.Go(func() { g.reportOperatorState(ctx) })
+	g.goroutines.Go(func() { g.restoreOperator(ctx) })
 	g.goroutines.Go(func() {
 		err := logIn(ctx)
 		if err == nil {
