@@ -36,8 +36,8 @@ type Options struct {
 	ScreenCall func(caller Peer) Verdict
 	// DeferRinging keeps an incoming call from its caller until [Call.ConfirmRinging], Answer or a
 	// rejection, so that a ringback means that something rings. It is off because the ringback then waits for the
-	// application. Set it in a gateway, which must first find out whether anything can ring. Until then
-	// the call ends if its caller is silent for 8 s. See journal/phone-call-state.md.
+	// application. Set it in a gateway, which must first find out whether anything can ring. Start no ring while
+	// [Call.GetPeerSilence] reports the caller as silent, which is after 8 s. The call ends after 17 s of silence. See journal/phone-call-state.md.
 	DeferRinging bool
 	// DeferAcknowledgment leaves the acknowledgment of each incoming call to [Call.Acknowledge], in place of the read
 	// from Incoming. Set it in a binding that queues calls before its application gets them.
