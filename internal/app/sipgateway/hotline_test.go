@@ -148,22 +148,29 @@ func TestCallbackReachesTheOperator(t *testing.T) {
 const keyedOffer = "v=0\r\no=- 1 1 IN IP4 127.0.0.1\r\ns=-\r\nc=IN IP4 127.0.0.1\r\nt=0 0\r\nm=audio 4000 RTP/SAVP 0\r\n" +
 	"a=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:member\r\n"
 
+// answerKeyedCallback returns a softphone that has answered a callback with keyedOffer, and the call that rings at the operator.
+func answerKeyedCallback(t *testing.T) (*softphone, *client.Call) {
+	t.Helper()
+	network := clustertest.Start(t, cluster.Options{})
+	s := startSoftphone(t, network, "udp", localphone.DrawLoopbackAddress(), true)
+	s.register()
+	_ = s.stop()
+	operator := localphonetest.LogIn(t, network, "Operator", client.Options{DirectMedia: true})
+	hotline := startHotline(t, network, operator.GetAddress(), "1m")
+	runWithPhone(t, s.profile, func(phone *client.Phone) error { return phone.RequestCallback(localphonetest.NewContext(t), hotline) })
+	s.startGateway(password)
+	require.NoError(t, operator.SetOperatorState(localphonetest.NewContext(t), hotline, client.OperatorAvailable))
+	s.respond(s.expectInvite(), 200, keyedOffer, sip.NewHeader("Contact", "<sip:user@"+s.socket.LocalAddr().String()+">"))
+	return s, localphonetest.Receive(t, operator.Incoming())
+}
+
 func TestCallbackGivesTheSoftphoneOnlyTheOperatorsKey(t *testing.T) {
 	t.Parallel()
 	for name, isOperatorLate := range map[string]bool{"in the ACK": false, "after a hold": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			network := clustertest.Start(t, cluster.Options{})
-			s := startSoftphone(t, network, "udp", localphone.DrawLoopbackAddress(), true)
-			s.register()
-			_ = s.stop()
-			operator := localphonetest.LogIn(t, network, "Operator", client.Options{DirectMedia: true})
-			hotline := startHotline(t, network, operator.GetAddress(), "1m")
-			runWithPhone(t, s.profile, func(phone *client.Phone) error { return phone.RequestCallback(localphonetest.NewContext(t), hotline) })
-			s.startGateway(password)
-			require.NoError(t, operator.SetOperatorState(localphonetest.NewContext(t), hotline, client.OperatorAvailable))
-			s.respond(s.expectInvite(), 200, keyedOffer, sip.NewHeader("Contact", "<sip:user@"+s.socket.LocalAddr().String()+">"))
-			call, method := localphonetest.Receive(t, operator.Incoming()), sip.ACK
+			s, call := answerKeyedCallback(t)
+			method := sip.ACK
 			if isOperatorLate {
 				require.True(t, s.receivesRequest(sip.Timer_B, func(request *sip.Request) bool {
 					require.NotContains(t, string(request.Body()), "a=crypto")

@@ -13,6 +13,7 @@ import (
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/app/turnclient"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // fakeServer ends an attempt after duration.
@@ -136,4 +137,11 @@ func TestStallOfTheAccessLinkDoesNotFavorTheNearServer(t *testing.T) {
 		second := fakeServer{duration: remainingStall + delays[1], responseDelay: remainingStall + delays[1]/2}
 		require.Equal(t, 1, runServerSearch(t, 0, first, second).serverIndex)
 	}
+}
+
+func TestServerThatStallsAfterAResponseDoesNotDelayTheAllocation(t *testing.T) {
+	knownissue.ExpectFailure(t, "the allocation took", func(t *testing.T) {
+		result := runServerSearch(t, 50*time.Millisecond, fakeServer{duration: time.Minute, err: os.ErrDeadlineExceeded}, fakeServer{duration: 100 * time.Millisecond})
+		require.Less(t, result.duration, 2*time.Second, "the allocation took %s", result.duration)
+	})
 }
