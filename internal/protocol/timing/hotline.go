@@ -63,7 +63,7 @@ const (
 	CallbackDialTimeout = 15 * time.Second
 	// CallbackRetryDelay follows the first attempt of a callback, and doubles with each further one.
 	CallbackRetryDelay = 2 * time.Minute
-	// CallbackRetention is how long after its request a hotline remembers that a callback is complete.
+	// CallbackRetention is the longest time after its request for which a hotline remembers that a callback is complete.
 	CallbackRetention = 30 * 24 * time.Hour
 	// MinReceiptInterval is the least time within which a phone returns the receipt of a callback. The interval doubles up to MaxReceiptInterval.
 	MinReceiptInterval = 30 * time.Second

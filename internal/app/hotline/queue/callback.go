@@ -12,6 +12,8 @@ import (
 const (
 	// MaxCallbacks bounds the pending callbacks.
 	MaxCallbacks = 5000
+	// maxEndedCallbacks take 4.8 MB of the 8 MiB of a profile's record. The waits of an hour and MaxCallbacks need under 2 MB.
+	maxEndedCallbacks = 150_000
 	// maxCallbackAttempts spans at least four hours.
 	maxCallbackAttempts = 8
 )
@@ -151,7 +153,7 @@ func (q *Queue) RequestCallback(now time.Time, address string, ticketKey hotline
 // RestoreCallback merges the authentic copy of record that its member's phone has kept. It returns the member's latest pending
 // record, or hotline.VerdictExpired if there is none.
 func (q *Queue) RestoreCallback(now time.Time, record CallbackRecord) (CallbackRecord, hotline.Verdict) {
-	if getAge(now, record.Serial) < timing.CallbackRetention { // The table still has the end of such a record.
+	if q.table.retainsEnd(now, record) {
 		q.Merge(now, Record{Callback: &record})
 	}
 	if pending := q.listPendingRecords(record.Address); len(pending) > 0 {
