@@ -73,6 +73,7 @@ func TestLockInAnotherTabKeepsTheOnlyCopyOfTheIdentity(t *testing.T) {
 	first.setPassword()
 	second := first.openPage(string(n.site))
 	second.waitFor("#lockNow")
+	first.waitForStatus("statusOnline") // It has yielded the storage to the second tab, which could not open it.
 	n.deleteSiteData(first, "indexeddb")
 	first.waitFor("#storageRestore")
 	second.click("#lockNow")
@@ -109,4 +110,39 @@ func TestPageThatSleptDuringADeletionSharesItsLocks(t *testing.T) {
 	p.waitForStatus("statusOnline")
 	p.openPage(string(n.site) + "manifest.json").waitUntil(`location.pathname === "/manifest.json" && navigator.locks.request("probe", () => new Promise(() => { self.hasLock = true; })) && self.hasLock`)
 	p.waitUntil(`navigator.locks.query().then(({ held }) => held.some(({ name }) => name === "probe"))`)
+}
+
+// closeDatabaseScript defines closeDatabase, which acts like the browser after a disk error.
+const closeDatabaseScript = `{
+	const { transaction } = IDBDatabase.prototype;
+	IDBDatabase.prototype.transaction = function (...values) {
+		self.closeDatabase = () => (this.close(), this.dispatchEvent(new Event("close")));
+		return transaction.apply(this, values);
+	};
+}`
+
+func TestStorageThatTheBrowserHasOnlyClosedIsRestored(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, networkOptions{})
+	device := n.startBrowser(aliceFrequency)
+	device.startScripts = []string{closeDatabaseScript}
+	p := n.join(device, "Alice")
+	p.setPassword()
+	evaluate[bool](p.target, "closeDatabase()")
+	p.click("#storageRestore")
+	p.unlock()
+
+	other := p.openPage(string(n.site))
+	other.waitFor("#lockNow")
+	p.waitForStatus("statusOnline")
+	evaluate[bool](p.target, "closeDatabase()")
+	other.click("#lockNow")
+	p.waitForText("Unlocking keeps them")
+	other.close()
+	p.requireLocked()
+	waitForReload := p.expectReload()
+	p.fill("#password", password)
+	p.click("#unlock")
+	waitForReload()
+	p.unlock()
 }

@@ -136,7 +136,7 @@ export class EncryptedStorage extends Emitter<{ loss: [] }> {
   restore(): Promise<void> {
     return this.#enqueueWrite(async () => {
       const { name, onclose } = this.#database;
-      this.#database = await restoreDatabase(name, await this.#encryptAllRecords(this.#key, this.#header));
+      this.#database = await restoreDatabase(name, this.#token, await this.#encryptAllRecords(this.#key, this.#header));
       this.#database.onclose = onclose;
       this.#isLost = false;
     });
@@ -210,12 +210,13 @@ async function openDatabase(name: string): Promise<IDBDatabase> {
   return database;
 }
 
-/** Returns the database, whose contents `entries` have replaced. The new owner's token makes the writes of every other instance fail. */
-async function restoreDatabase(name: string, entries: Entry[]): Promise<IDBDatabase> {
+/** Returns the database, whose contents `entries` have replaced. It still has `token` if the browser has only closed it, as after a disk error. */
+async function restoreDatabase(name: string, token: string | undefined, entries: Entry[]): Promise<IDBDatabase> {
   const database = await openDatabase(name);
   try {
     const store = database.transaction(storeName, "readwrite", { durability: "strict" }).objectStore(storeName);
-    if (await waitForRequest(store.count(membershipKey))) throw new MistError("not_owner", "another context has stored a membership");
+    const [owner, membershipCount] = await Promise.all([waitForRequest(store.get(ownerKey)), waitForRequest(store.count(membershipKey))]);
+    if (membershipCount > 0 && owner !== token) throw new MistError("not_owner", "another context has stored a membership");
     store.clear();
     for (const [key, value] of entries) store.put(value, key);
     await waitForCommit(store.transaction);
@@ -226,11 +227,22 @@ async function restoreDatabase(name: string, entries: Entry[]): Promise<IDBDatab
   }
 }
 
+/** A database that still has `header` has not been deleted, and another context may have updated its records. */
+async function hasHeader(name: string, header: Header): Promise<boolean> {
+  const database = await openDatabase(name);
+  try {
+    const stored: Header | undefined = await waitForRequest(database.transaction(storeName).objectStore(storeName).get(headerKey));
+    return stored !== undefined && indexedDB.cmp(stored.check.iv, header.check.iv) === 0;
+  } finally {
+    database.close();
+  }
+}
+
 function createSealedRecords(name: string, header: Header, entries: Entry[]): SealedRecords {
   return {
     async restore(passphrase) {
       await findKey(header, passphrase);
-      (await restoreDatabase(name, entries)).close();
+      if (!(await hasHeader(name, header))) (await restoreDatabase(name, undefined, entries)).close();
     },
   };
 }
