@@ -42,15 +42,17 @@ func (v Verdict) getScreening() phone.Screening {
 	}
 }
 
-func (p *Phone) adaptPreview(previewCall func(caller Peer) Verdict) func(phone.Caller) phone.Screening {
+func (p *Phone) adaptPreview(previewCall func(caller Peer) Verdict) func(phone.CallID, phone.Caller) phone.Screening {
 	if previewCall == nil {
 		return nil
 	}
-	return func(caller phone.Caller) phone.Screening {
+	return func(id phone.CallID, caller phone.Caller) phone.Screening {
 		if caller.Referral != nil {
 			p.hotline.operator.previewedSerial = hotline.ParseNote(caller.Referral.Note).Serial
 		}
-		return previewCall(newPeer(caller)).getScreening()
+		peer := newPeer(caller)
+		peer.PreviewedCallID = CallID(id)
+		return previewCall(peer).getScreening()
 	}
 }
 

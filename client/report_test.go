@@ -101,7 +101,9 @@ func TestPreviewedCallRingsAtTheNextPhone(t *testing.T) {
 	f.options.PreviewCall = func(caller client.Peer) client.Verdict { previews <- caller; return client.VerdictDefer }
 	f.restartCallee(t)
 	f.resumeCallee(t)
-	require.Equal(t, f.caller.GetAddress(), localphonetest.Receive(t, previews).Address)
+	preview := localphonetest.Receive(t, previews)
+	require.Equal(t, f.caller.GetAddress(), preview.Address)
+	require.Equal(t, outgoing.GetID(), preview.PreviewedCallID)
 	require.False(t, isClosed(outgoing.Ringing()))
 	require.Empty(t, f.callee.Incoming())
 

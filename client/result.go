@@ -10,6 +10,9 @@ type Peer struct {
 	IsWithheld bool
 	// Hotline is set for a call that this phone gets as an operator. The caller has dialed that address, and does not know this phone's.
 	Hotline Address
+	// PreviewedCallID is set only for Options.PreviewCall. It is the [Call.GetID] of that attempt's ring, so a user's choice can be
+	// applied to that call and to no redial.
+	PreviewedCallID CallID
 }
 
 // Verdict is the decision of Options.ScreenCall.

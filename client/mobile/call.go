@@ -19,6 +19,8 @@ type Peer struct {
 	IsWithheld  bool
 	// Hotline is the address of the hotline, for a call that this phone gets as its operator.
 	Hotline string
+	// PreviewedCallID is set only for Previewer.PreviewCall. It is the Call.GetID of that attempt's ring.
+	PreviewedCallID string
 }
 
 func convertPeer(peer client.Peer) *Peer {

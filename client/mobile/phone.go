@@ -96,7 +96,9 @@ func (p *Profile) StartPhone(options *PhoneOptions) (*Phone, error) {
 	}
 	if previewer := settings.Previewer; previewer != nil {
 		converted.PreviewCall = func(caller client.Peer) client.Verdict {
-			return convertVerdict(previewer.PreviewCall(convertPeer(caller)))
+			peer := convertPeer(caller)
+			peer.PreviewedCallID = caller.PreviewedCallID.String()
+			return convertVerdict(previewer.PreviewCall(peer))
 		}
 	}
 	if settings.Logger != nil {

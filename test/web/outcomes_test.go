@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -67,23 +66,6 @@ func TestFailedAnswerKeepsTheCallbackRequest(t *testing.T) {
 		return strings.Contains(string(status), "1 free")
 	}, localphonetest.Timeout, 4*pollInterval)
 	require.Contains(t, string(status), "1 pending")
-}
-
-func TestChoiceInANotificationAppliesToNoLaterCall(t *testing.T) {
-	t.Parallel()
-	n := startNetwork(t, networkOptions{})
-	alice, bob := n.joinPair(n.startBrowser(bobFrequency))
-	address := alice.readAddress()
-	// The service worker has declined the first call itself. The page was frozen at the answer of the second.
-	for action, age := range map[string]time.Duration{"decline": 0, "answer": time.Minute} {
-		evaluate[bool](bob.target, `navigator.serviceWorker.dispatchEvent(new MessageEvent("message", { data: { action: %s, address: %s, time: Date.now() - %s } }))`,
-			action, address, age.Milliseconds())
-		alice.click(".dial")
-		bob.waitForStatus("incoming")
-		alice.click("#hangUp")
-		bob.waitFor("nav")
-	}
-	require.Equal(t, []string{"Alice: Missed", "Alice: Missed"}, bob.listHistory())
 }
 
 // recordMediaTimeoutScript defines expireMediaTimeout, which runs the timer of 90 s at once.

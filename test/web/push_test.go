@@ -235,7 +235,9 @@ func TestLockedPageRingsWithoutNamingTheCaller(t *testing.T) {
 	alice.click(".dial")
 	bob.waitForNotifications("Incoming call: ")
 	require.NotContains(t, evaluate[string](bob.target, listNotificationsScript+`.then((shown) => JSON.stringify(shown.map(({ data }) => data)))`), "mist1")
-	evaluate[bool](bob.target, `delete document.hidden, navigator.serviceWorker.dispatchEvent(new MessageEvent("message", { data: { action: "decline", address: null } }))`)
+	require.NotRegexp(t, "[0-9a-f]{32}", evaluate[string](bob.target, listNotificationsScript+`.then(([{ data }]) => data.id)`), "the caller knows the call ID")
+	evaluate[bool](bob.target, listNotificationsScript+`.then(([{ data }]) =>
+		(delete document.hidden, navigator.serviceWorker.dispatchEvent(new MessageEvent("message", { data: { ...data, action: "decline", time: Date.now() } }))))`)
 	alice.click("#close")
 
 	bob.click("#lockNow")

@@ -5,11 +5,16 @@ import { direction, language, translate } from "./strings.ts";
 /** A notification replaces the one with the same tag. */
 export type NotificationTag = "call" | "missed" | "idle" | "subscription" | "operator";
 
+/** Names the call of a notification. */
+export interface CallReference {
+  id: string;
+  /** The ID is random, and only the page in which the call rings knows it. */
+  isAlias: boolean;
+}
+
 /** What the user chose in the notification of a call. The service worker passes it to the pages. */
-export interface CallChoice {
+export interface CallChoice extends CallReference {
   action: "answer" | "decline";
-  /** Empty for a withheld caller, and null if the notification names nobody. */
-  address: string | null;
   /** When the user chose. A frozen page gets the message much later. */
   time: number;
 }
@@ -33,9 +38,8 @@ export class Notifications {
     this.#registration = registration;
   }
 
-  async showIncomingCall(session: Session, caller: Peer): Promise<void> {
+  async showIncomingCall(session: Session, caller: Peer, data: CallReference): Promise<void> {
     const actions = (["answer", "decline"] as const).map((action) => ({ action, title: translate(action) }));
-    const data = session.storage.hasPassphrase ? null : caller.address;
     await this.#showCall(translate("call_incoming"), { body: describeCaller(session, caller), actions, data });
   }
 

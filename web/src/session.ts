@@ -30,7 +30,7 @@ export interface Member {
 
 export interface SessionListener {
   handleChange(): void;
-  handleMissedCall(caller: Peer): void;
+  handleMissedCall(caller: Peer, callID: string): void;
 }
 
 /** The open storage and the SDK on it, for as long as a page or the service worker owns them. */
@@ -229,7 +229,7 @@ export class Session {
     if (this.data.history.some((entry) => entry.id === id)) {
       await this.changeData({}); // The earlier write may have failed.
     } else {
-      this.#listener.handleMissedCall(caller);
+      this.#listener.handleMissedCall(caller, id);
       await this.putHistoryEntry({ id, peer: caller, time, kind: state });
     }
     await phone.acknowledgeCallReport(id).catch(() => {}); // After the phone has closed, the next one gets the report again.

@@ -27,7 +27,7 @@ export type PhoneEvent =
   | { kind: "incoming"; call: CallSnapshot }
   | { kind: "status"; status: Status }
   | { kind: "missed"; report: CallReport }
-  | { kind: "preview"; peer: Peer; isDeclined: boolean }
+  | { kind: "preview"; peer: Peer; isDeclined: boolean; callID: string }
   | { kind: "warning"; text: string };
 
 type Message =

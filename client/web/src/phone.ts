@@ -22,7 +22,7 @@ type PhoneEvents = {
   /** Store the report, and then pass its ID to `acknowledgeCallReport`. */
   report: [report: CallReport];
   /** Repeats about every 3 s while the caller waits. */
-  preview: [caller: Peer, isDeclined: boolean];
+  preview: [caller: Peer, isDeclined: boolean, callID: string];
 };
 
 /** A running phone. Its methods are those of the Go type `client.Phone`, and a timeout of zero means none. */
@@ -135,9 +135,9 @@ export class Phone extends Emitter<PhoneEvents> {
     return this.#channel.request("acknowledgeDroppedCalls", { count });
   }
 
-  /** Declines the attempt of that caller at its next `preview`. The empty address means a withheld caller. */
-  declinePreview(address: string): Promise<void> {
-    return this.#channel.request("declinePreview", { address });
+  /** Declines the attempt with that call ID at its next `preview`. An address, which is empty for a withheld caller, also matches a later attempt. */
+  declinePreview(callIDOrAddress: string): Promise<void> {
+    return this.#channel.request("declinePreview", { text: callIDOrAddress });
   }
 
   #addCall(snapshot: CallSnapshot): Call {
@@ -164,7 +164,7 @@ export class Phone extends Emitter<PhoneEvents> {
         this.emit("report", event.report);
         break;
       case "preview":
-        this.emit("preview", event.peer, event.isDeclined);
+        this.emit("preview", event.peer, event.isDeclined, event.callID);
         break;
       case "warning":
         console.warn(event.text);

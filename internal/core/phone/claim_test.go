@@ -217,7 +217,7 @@ func TestPreviewNeverClaims(t *testing.T) {
 	f, request := newRegisteredFixture(t)
 	var previewed []string
 	result := ScreeningDefer
-	f.host.config.PreviewCall = func(caller Caller) Screening {
+	f.host.config.PreviewCall = func(_ CallID, caller Caller) Screening {
 		previewed = append(previewed, caller.DisplayName)
 		return result
 	}

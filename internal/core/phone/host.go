@@ -46,7 +46,7 @@ type HostConfig struct {
 	NeedsDirectory func(now, firstTime clock.Time, description []byte) bool
 	// PreviewCall, if set, is called at each delivery of an invite that would ring, and the phone never claims one. Another
 	// process can then ring for it, unless the result is ScreeningRefuse.
-	PreviewCall func(caller Caller) Screening
+	PreviewCall func(id CallID, caller Caller) Screening
 	// ReloadCertificate, if set, may replace the certificate each time before a lighthouse or a callee checks it.
 	ReloadCertificate func(certificate *identity.Certificate)
 	// ReadWallClock, if set, lets a phone doubt a denial for expiry, and report a call whose signer has been retired.

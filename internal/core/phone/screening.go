@@ -48,7 +48,7 @@ func (t *callTable) decideInvite(now clock.Time, attempt *incomingAttempt, isGra
 			t.refuseInvite(now, attempt, recordBusy)
 		}
 	case p.host.config.PreviewCall != nil:
-		if p.host.config.PreviewCall(*caller) == ScreeningRefuse {
+		if p.host.config.PreviewCall(attempt.ID, *caller) == ScreeningRefuse {
 			t.refuseInvite(now, attempt, recordRefuse)
 		}
 	default:

@@ -81,12 +81,14 @@ func (p *Phone) screenCaller(caller phone.Caller) phone.Screening {
 func (p *Phone) IsPreviewing() bool { return p.IsPowered() && p.isPreviewing }
 
 // adaptPreview returns the phone.HostConfig.PreviewCall of a new process.
-func (p *Phone) adaptPreview() func(phone.Caller) phone.Screening {
+func (p *Phone) adaptPreview() func(phone.CallID, phone.Caller) phone.Screening {
 	preview := p.PreviewCall
 	if preview == nil {
 		return nil
 	}
-	return func(caller phone.Caller) phone.Screening { return p.recordScreening(caller, preview(caller)) }
+	return func(_ phone.CallID, caller phone.Caller) phone.Screening {
+		return p.recordScreening(caller, preview(caller))
+	}
 }
 
 // recordScreening returns screening.

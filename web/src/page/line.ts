@@ -5,7 +5,7 @@ import type { HistoryEntry } from "../user-data.ts";
 import { createElement } from "./dom.ts";
 import { Ringer } from "./ringer.ts";
 
-/** An answer in a notification applies to the call that rings within this time, which covers a slow start of the page. */
+/** A choice in a notification applies if its call rings within this time, which covers a slow start of the page. */
 const choiceLifetimeMillis = 20_000;
 const callbackTimeoutMillis = 30_000;
 /** After these the call's screen closes by itself. Any other reason is explained. */
@@ -33,6 +33,8 @@ export class Line {
   #speaker: HTMLAudioElement | undefined;
   #hasHandledInput = false;
   #choice: CallChoice | undefined;
+  /** The ID by which a notification names the incoming `call`. */
+  #notifiedID: string | undefined;
 
   constructor(host: LineHost) {
     this.#host = host;
@@ -75,17 +77,19 @@ export class Line {
       return;
     }
     this.#start(session, call, call.peer, false);
+    // The operating system keeps notifications, and the caller knows the call's ID. The service worker previews no call of a phone with a password.
+    const isAlias = session.storage.hasPassphrase;
+    const id = isAlias ? crypto.randomUUID() : incoming.id;
+    this.#notifiedID = id;
     this.#applyChoice();
     if (call.state === "incoming" && (document.hidden || !this.#ringer.isAudible))
-      await this.#host.notifications?.showIncomingCall(session, call.peer);
+      await this.#host.notifications?.showIncomingCall(session, call.peer, { id, isAlias });
     if (call.state !== "incoming") await this.#host.notifications?.close("call");
   }
 
   setChoice(choice: CallChoice): void {
     this.#choice = choice;
     this.#applyChoice();
-    // Neither may apply to a later call. The service worker declines a call that does not ring in this page.
-    if (choice.address === null || choice.action === "decline") this.#choice = undefined;
   }
 
   dismiss(): void {
@@ -95,7 +99,7 @@ export class Line {
 
   #applyChoice(): void {
     const [call, choice] = [this.call, this.#choice];
-    if (call?.state !== "incoming" || !choice || call.peer.address !== (choice.address ?? call.peer.address)) return;
+    if (call?.state !== "incoming" || !choice || choice.id !== this.#notifiedID) return;
     this.#choice = undefined;
     if (Date.now() > choice.time + choiceLifetimeMillis) return;
     if (choice.action === "answer") call.answer();

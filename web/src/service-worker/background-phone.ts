@@ -24,9 +24,11 @@ export class BackgroundPhone {
   #currentRun: Promise<"finished" | "owned_by_page"> | undefined;
   #module: Promise<WebAssembly.Module> | undefined;
   #session: Session | undefined;
-  /** The addresses of the callers whose notification has been shown. */
-  readonly #shownAddresses = new Set<string>();
-  #declinedAddresses: string[] = [];
+  /** The IDs of the calls whose notification has been shown. */
+  readonly #shownCallIDs = new Set<string>();
+  #declinedCallIDs: string[] = [];
+  /** The number of pushes that are being handled. Without one, nothing suggests a call. */
+  #pushCount = 0;
   #activityTime = 0;
   #isErased = false;
   #isSubscriptionCurrent = false;
@@ -38,8 +40,17 @@ export class BackgroundPhone {
     this.#compileModule = compileModule;
   }
 
+  async handlePush(): Promise<"finished" | "owned_by_page"> {
+    this.#pushCount++;
+    try {
+      return await this.#run();
+    } finally {
+      this.#pushCount--;
+    }
+  }
+
   /** Wakes the phone, and resolves when it has no more callers, or a page has taken it. */
-  async run(): Promise<"finished" | "owned_by_page"> {
+  async #run(): Promise<"finished" | "owned_by_page"> {
     this.#activityTime = Date.now();
     if (this.#currentRun) {
       void this.#session?.connect(); // It also abandons a suspension.
@@ -48,8 +59,8 @@ export class BackgroundPhone {
     }
     this.#currentRun ??= this.#ownPhone().finally(() => {
       this.#currentRun = this.#session = undefined;
-      this.#declinedAddresses = [];
-      this.#shownAddresses.clear();
+      this.#declinedCallIDs = [];
+      this.#shownCallIDs.clear();
     });
     return this.#currentRun;
   }
@@ -58,14 +69,14 @@ export class BackgroundPhone {
   async renewSubscription(): Promise<boolean> {
     await this.#currentRun; // It may have compared the subscriptions before the change.
     this.#isSubscriptionCurrent = false;
-    return (await this.run()) === "owned_by_page" || this.#isSubscriptionCurrent;
+    return (await this.#run()) === "owned_by_page" || this.#isSubscriptionCurrent;
   }
 
-  async decline(address: string): Promise<void> {
+  async decline(callID: string): Promise<void> {
     const phone = this.#session?.member?.phone;
-    if (phone) void phone.declinePreview(address);
-    else this.#declinedAddresses.push(address);
-    await this.run();
+    if (phone) void phone.declinePreview(callID);
+    else this.#declinedCallIDs.push(callID);
+    await this.#run();
   }
 
   /** Stops the phone at once. */
@@ -94,7 +105,7 @@ export class BackgroundPhone {
       const member = !takeover.signal.aborted && (await session.startPhone(true));
       if (member) await Promise.race([this.#previewCalls(session, member.phone, takeover.signal), takenOver]);
     } catch {
-      if (!this.#isErased) await this.#notifications.showPossibleCall(); // The storage is locked or unreadable.
+      if (!this.#isErased && this.#pushCount > 0) await this.#notifications.showPossibleCall(); // The storage is locked or unreadable.
     } finally {
       await this.#session?.close();
       ownership.release();
@@ -107,9 +118,9 @@ export class BackgroundPhone {
     const storage = await EncryptedStorage.open(ownership);
     const session = await Session.open(storage, startInThisThread(this.#module), {
       handleChange() {},
-      handleMissedCall: (caller) => {
-        this.#shownAddresses.delete(caller.address);
-        if (this.#shownAddresses.size === 0) void this.#notifications.close("call");
+      handleMissedCall: (caller, callID) => {
+        this.#shownCallIDs.delete(callID);
+        if (this.#shownCallIDs.size === 0) void this.#notifications.close("call");
         void this.#notifications.showMissedCall(session, caller);
       },
     });
@@ -119,13 +130,18 @@ export class BackgroundPhone {
 
   async #previewCalls(session: Session, phone: Phone, takeover: AbortSignal): Promise<void> {
     const deadline = Date.now() + maxRunMillis;
-    phone.on("preview", (caller, isDeclined) => this.#handlePreview(session, caller, isDeclined));
-    for (const address of this.#declinedAddresses) await phone.declinePreview(address);
+    phone.on("preview", (caller, isDeclined, callID) => this.#handlePreview(session, caller, isDeclined, callID));
+    for (const callID of this.#declinedCallIDs) await phone.declinePreview(callID);
     const wasPaused = phone.status.operator.reason === "unanswered";
     const connection = session.connect().then(() => true);
-    if (!(await Promise.race([connection, sleep(connectTimeoutMillis)]))) {
-      if (this.#shownAddresses.size === 0 && !takeover.aborted) await this.#notifications.showPossibleCall();
-      if (!(await Promise.race([connection, sleep(deadline - Date.now())]))) return;
+    let hasShownPossibleCall = false;
+    while (!(await Promise.race([connection, sleep(Math.min(connectTimeoutMillis, deadline - Date.now()))]))) {
+      if (takeover.aborted) return;
+      if (!hasShownPossibleCall && this.#pushCount > 0 && this.#shownCallIDs.size === 0) {
+        hasShownPossibleCall = true;
+        await this.#notifications.showPossibleCall();
+      }
+      if (Date.now() >= deadline) return;
     }
     this.#activityTime = Date.now();
     this.#updateSubscription(session, phone).catch(() => {}); // The next push or page tries again.
@@ -145,15 +161,15 @@ export class BackgroundPhone {
     this.#isSubscriptionCurrent = true;
   }
 
-  async #handlePreview(session: Session, caller: Peer, isDeclined: boolean): Promise<void> {
-    const isNew = !this.#shownAddresses.has(caller.address);
+  async #handlePreview(session: Session, caller: Peer, isDeclined: boolean, id: string): Promise<void> {
+    const isNew = !this.#shownCallIDs.has(id);
     this.#activityTime = Date.now();
-    this.#shownAddresses.add(caller.address);
+    this.#shownCallIDs.add(id);
     if (isDeclined) {
-      this.#shownAddresses.delete(caller.address);
-      await session.putHistoryEntry({ id: crypto.randomUUID(), peer: caller, time: Date.now(), kind: "declined" });
+      this.#shownCallIDs.delete(id);
+      await session.putHistoryEntry({ id, peer: caller, time: Date.now(), kind: "declined" });
     } else if (isNew) {
-      await this.#notifications.showIncomingCall(session, caller);
+      await this.#notifications.showIncomingCall(session, caller, { id, isAlias: false });
     }
   }
 }

@@ -53,7 +53,7 @@ async function fetchFile(request: Request | string): Promise<Response> {
  */
 async function handlePush(): Promise<void> {
   const earlierCount = notifications.shownCount;
-  const handling = backgroundPhone.run().then((result) => (result === "owned_by_page" ? sleep(pageRingMillis) : undefined), console.warn);
+  const handling = backgroundPhone.handlePush().then((result) => (result === "owned_by_page" ? sleep(pageRingMillis) : undefined), console.warn);
   await Promise.race([handling, sleep(notificationDeadlineMillis)]);
   claimedCount = Math.max(claimedCount, earlierCount) + 1;
   const hasOwnNotification = notifications.shownCount >= claimedCount;
@@ -76,11 +76,11 @@ async function handleSubscriptionChange(): Promise<void> {
 
 async function handleClick({ action, notification }: NotificationEvent): Promise<void> {
   notification.close();
-  const choice = { action, address: notification.data, time: Date.now() } as CallChoice;
+  const choice = { ...notification.data, action, time: Date.now() } as CallChoice;
   const pages = await listPages();
   if (action === "decline") {
     for (const page of pages) page.postMessage(choice);
-    if (choice.address !== null) await backgroundPhone.decline(choice.address);
+    if (choice.id && !choice.isAlias) await backgroundPhone.decline(choice.id);
     return;
   }
   // The choice is a message and not part of the URL, so that no link can switch the microphone on.

@@ -17,8 +17,8 @@ type phone struct {
 	bridge *Bridge
 	// calls maps the number of each call that has not ended to its *mobile.Call.
 	calls sync.Map
-	// declinedCallers holds the addresses whose next previewed attempt is declined.
-	declinedCallers sync.Map
+	// declinedPreviews holds the call IDs and addresses whose next previewed attempt is declined.
+	declinedPreviews sync.Map
 	// eventsEnded is closed after the last event.
 	eventsEnded chan struct{}
 	isClosed    atomic.Bool
@@ -36,7 +36,7 @@ var phoneMethods = map[string]func(*phone, *parameters) (any, error){
 	"getVAPIDKey":             func(m *phone, _ *parameters) (any, error) { return m.GetVAPIDKey() },
 	"acknowledgeCallReport":   func(m *phone, p *parameters) (any, error) { return nil, m.AcknowledgeCallReport(p.Text) },
 	"acknowledgeDroppedCalls": (*phone).acknowledgeDroppedCalls,
-	"declinePreview":          func(m *phone, p *parameters) (any, error) { m.declinedCallers.Store(p.Address, true); return nil, nil },
+	"declinePreview":          func(m *phone, p *parameters) (any, error) { m.declinedPreviews.Store(p.Text, true); return nil, nil },
 	"installBootstrap":        func(m *phone, p *parameters) (any, error) { return nil, m.InstallBootstrap(p.Text) },
 	"addPortalLink":           func(m *phone, p *parameters) (any, error) { return nil, m.AddPortalLink(p.Text) },
 	"removePortalLinks":       func(m *phone, _ *parameters) (any, error) { return nil, m.RemovePortalLinks() },
@@ -91,8 +91,10 @@ func (b *Bridge) startPhone(profile *mobile.Profile, p *parameters) (err error) 
 
 // PreviewCall leaves an attempt for another process to ring, unless the user has declined it.
 func (m *phone) PreviewCall(caller *mobile.Peer) int32 {
-	_, isDeclined := m.declinedCallers.LoadAndDelete(caller.Address)
-	m.bridge.sendMessage(object{"event": object{"kind": "preview", "peer": encodePeer(caller), "isDeclined": isDeclined}})
+	_, isCallDeclined := m.declinedPreviews.LoadAndDelete(caller.PreviewedCallID)
+	_, isCallerDeclined := m.declinedPreviews.LoadAndDelete(caller.Address)
+	isDeclined := isCallDeclined || isCallerDeclined
+	m.bridge.sendMessage(object{"event": object{"kind": "preview", "peer": encodePeer(caller), "isDeclined": isDeclined, "callID": caller.PreviewedCallID}})
 	if isDeclined {
 		return mobile.VerdictReject
 	}
