@@ -75,6 +75,8 @@ type operator struct {
 	answeredKey hotline.Key
 	// previewedSerial is that of the latest referral that Options.PreviewCall has had.
 	previewedSerial uint64
+	// isProbed is set from the hotline's probe to the next confirmed report.
+	isProbed bool
 	// confirmed is the latest report that the hotline has answered. It is repeated at refreshTime.
 	confirmed              hotline.Report
 	refreshTime, retryTime clock.Time
@@ -160,6 +162,7 @@ func (p *Phone) getReferrer() (identity.Address, bool) {
 // on at once, and that caller cannot tell who has refused.
 func (p *Phone) screenReferral(caller *phone.Caller, screening phone.Screening) phone.Screening {
 	saved, serial := &p.store.state.Operator, hotline.ParseNote(caller.Referral.Note).Serial
+	p.hotline.operator.isProbed = p.hotline.operator.isProbed || serial == 0
 	if report, _ := p.deriveReport(); serial > saved.LastSerial && (report.IsBusy || saved.State != OperatorAvailable) {
 		p.hotline.operator.refreshTime = 0 // The hotline has an earlier state.
 	}
@@ -229,14 +232,14 @@ func (p *Phone) deriveReport() (report hotline.Report, isRinging bool) {
 }
 
 // isReportPending reports whether the phone can reach its hotline, and has news for it. One that only previews calls reports
-// only its own pause.
+// only its own pause, and in response to a probe.
 func (p *Phone) isReportPending() bool {
 	saved := &p.store.state.Operator
 	if saved.Hotline.IsZero() || p.getState() != lifecycle.StateOnline {
 		return false
 	}
 	if p.options.PreviewCall != nil {
-		return !saved.IsConfirmed && saved.Reason == OperatorUnanswered
+		return !saved.IsConfirmed && saved.Reason == OperatorUnanswered || p.hotline.operator.isProbed
 	}
 	if !saved.IsConfirmed {
 		return true
@@ -295,7 +298,7 @@ func (p *Phone) handleReportVerdict(now clock.Time, report hotline.Report, verdi
 	if err != nil && saved.State != OperatorSignedOut {
 		saved.State, saved.Reason, o.err, report.Presence = OperatorSignedOut, OperatorNotListed, err, hotline.PresenceSignedOut
 	}
-	o.confirmed, o.refreshTime = report, now.Add(timing.OperatorReportInterval)
+	o.confirmed, o.refreshTime, o.isProbed = report, now.Add(timing.OperatorReportInterval), false
 	if saved.State == OperatorSignedOut {
 		o.refreshTime = clock.Never
 	}

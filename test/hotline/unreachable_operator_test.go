@@ -60,6 +60,13 @@ func TestOperatorWhoLogsOutWhileAsleepClosesTheHotline(t *testing.T) {
 func TestOperatorWhoSuspendsDuringALongOutageIsFreeAfterIt(t *testing.T) {
 	clustertest.SkipIfShort(t)
 	t.Parallel()
+	t.Run("same process", func(t *testing.T) { checkSuspensionDuringOutage(t, false) })
+	t.Run("previewing process", func(t *testing.T) { checkSuspensionDuringOutage(t, true) })
+}
+
+func checkSuspensionDuringOutage(t *testing.T, isPreviewing bool) {
+	t.Helper()
+	t.Parallel()
 	service := pushtest.Start(t)
 	f := newFixture(t, clustertest.Start(t, cluster.Options{PushServices: []string{service.URL}}))
 	operator, server := f.addOperators(1)[0], f.serve()
@@ -76,6 +83,10 @@ func TestOperatorWhoSuspendsDuringALongOutageIsFreeAfterIt(t *testing.T) {
 	defer cancel()
 	require.NoError(t, operator.Suspend(ctx, client.PushSubscription{Endpoint: subscription.Endpoint, PublicKey: subscription.PublicKey, AuthSecret: subscription.AuthSecret}))
 	require.Empty(t, subscription.Messages)
+	if isPreviewing {
+		require.NoError(t, operator.Close())
+		operator.Phone = localphonetest.StartPhone(t, operator.Profile, client.Options{PreviewCall: func(client.Peer) client.Verdict { return client.VerdictDefer }})
+	}
 	go func() {
 		select {
 		case <-subscription.Messages:
