@@ -159,8 +159,16 @@ func (c *Checker) checkEnd(call *replay.Call, side history.Side) {
 		if call.Times[end]-c.getHangupDeadline(call, side) > c.getSkew(call.Shards[peerHangup], call.Shards[end]) {
 			c.addCallViolation(RuleLostHangup, call)
 		}
-	case c.mayPrecede(call, replay.GetHangupStep(side), end):
+	case c.mayPrecede(call, replay.GetHangupStep(side), end), c.isDisplacedByRestoration(call, history.Caller), c.isDisplacedByRestoration(call, history.Callee):
 	default:
 		c.addCallViolation(RuleDroppedCall, call)
 	}
+}
+
+// isDisplacedByRestoration reports whether the phone at side has left call as superseded, and has a lower version than one that its group has lost.
+// The device with that version displaces it without a login, and is acknowledged only afterward.
+func (c *Checker) isDisplacedByRestoration(call *replay.Call, side history.Side) bool {
+	identity := call.Phones[side].Identity
+	version := c.state.GetBinding(identity).Version
+	return call.EndReasons[side] == history.ReasonSuperseded && version != 0 && version < c.losses[identity].version
 }
