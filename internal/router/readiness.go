@@ -54,6 +54,8 @@ func (r *Router) findCause(report *status.Report, view *topology.View, condition
 		return "rejoining", "the lighthouse has restarted, and waits for the other members and their bindings"
 	case condition.LacksLease:
 		return "no_lease", "the group has no leader, or the leader does not reach this member"
+	case condition.IsDemotionEnding:
+		return "demotion", "a demoted member has returned, but does not count toward every quorum yet; stop no other member of the group"
 	case condition.IsLossRecent:
 		return "recovering", "the group has just resumed after a loss of data, and rings no call that may have rung before it"
 	default:

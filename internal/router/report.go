@@ -167,9 +167,10 @@ func (r *Router) buildReport() *status.Report {
 			report.Ready = false
 		}
 	}
-	// After a loss of data a lighthouse serves registrations at once, but rings calls only a few seconds later.
+	// After a loss of data a lighthouse serves registrations at once, but rings calls only a few seconds later. Until a demotion has
+	// ended it serves both, but no other member may be restarted.
 	condition := r.getCondition()
-	if report.Ready = report.Ready && !condition.IsLossRecent; !report.Ready {
+	if report.Ready = report.Ready && !condition.IsLossRecent && !condition.IsDemotionEnding; !report.Ready {
 		report.Cause, report.CauseDetail = r.findCause(report, current.View, condition)
 	}
 	if current.reloadErr != nil {

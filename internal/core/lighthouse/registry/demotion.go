@@ -1,6 +1,8 @@
 package registry
 
 import (
+	"slices"
+
 	"github.com/vanterra/mist/internal/core/logging"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -72,6 +74,21 @@ func (d *demotion) canJoinQuorum(peer *peer) bool { return peer.link.isHealthy &
 // last covered this member's.
 func (d *demotion) hasWitness() bool {
 	return d.peers[1].report.IsWitness || d.peers[2].report.IsWitness
+}
+
+// isDemotedByThird reports whether this replica is the witness of a running member that has demoted peer.
+func (d *demotion) isDemotedByThird(peer *peer) bool {
+	third := d.group.getOtherPeer(peer)
+	return d.getState(third).isWitnessed && !third.isAbsent()
+}
+
+// IsDemotionEnding reports whether this replica and a peer form no quorum, although the demoted one of them has returned. The group then
+// does not survive the loss of the witness. Only a leader and its followers exchange frames regularly, so any other status may be stale.
+func (r *Replica) IsDemotionEnding() bool {
+	return slices.ContainsFunc(r.group.peers, func(peer *peer) bool {
+		hasCurrentStatus := peer.status != nil && (r.leadership != nil || r.election.leader == peer)
+		return !peer.isAbsent() && (r.demotion.isDemoted(peer) || hasCurrentStatus && peer.status.IsReceiverDemoted)
+	})
 }
 
 // forgetBoot must be called after a restart of peer, whose next boot counts its offers from zero.

@@ -46,6 +46,8 @@ type group struct {
 	frame      []byte
 	// appendOptions appends the optional fields that precede a frame to a peer.
 	appendOptions func(buffer []byte, now clock.Time, peer *peer) []byte
+	// isDemotedByThird is the method of demotion.
+	isDemotedByThird func(peer *peer) bool
 }
 
 // peer is another member of the group.
@@ -218,7 +220,7 @@ func (g *group) sendFixed(now clock.Time, peer *peer, kind messageKind, body any
 func (g *group) flushOutbox(now clock.Time, peer *peer) {
 	if len(peer.outbox) > 0 && peer.link.isConnected {
 		header := frameHeader{protocolVersion, g.boot, peer.boot, g.store.state.RecoveryCount, g.buildStatus()}
-		header.Status.IsReceiverSpare = peer.isSpare
+		header.Status.IsReceiverSpare, header.Status.IsReceiverDemoted = peer.isSpare, g.isDemotedByThird(peer)
 		g.frame = appendFixed(g.appendOptions(g.frame[:0], now, peer), &header)
 		g.frame = append(g.frame, peer.outbox...)
 		g.environment.Network.Send(peer.router.ID, wire.ClassControl, now.Add(timing.FrameLifetime), g.frame)

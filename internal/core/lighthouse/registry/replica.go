@@ -87,6 +87,7 @@ func New(environment node.Environment, view *topology.View, storage Storage) (*R
 	r.election = newElection(r.consensus, r.scheduler, r.rejoin)
 	r.lease = newLease(r.election)
 	group.appendOptions, group.epochs.GetLossTime = r.appendFrameOptions, r.losses.getKnownLoss
+	group.isDemotedByThird = r.demotion.isDemotedByThird
 	return r, nil
 }
 

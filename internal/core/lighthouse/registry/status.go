@@ -15,6 +15,8 @@ type memberStatus struct {
 	IsClockContradicted bool
 	// IsReceiverSpare is a leader's peer.isSpare.
 	IsReceiverSpare bool
+	// IsReceiverDemoted is demotion.isDemotedByThird for the receiver.
+	IsReceiverDemoted bool
 	// ExpectedDelay is the mean wait of the sender's input if it leads. See starvation.go.
 	ExpectedDelay delayMilliseconds
 	IdlePercent   idlePercent
