@@ -160,3 +160,6 @@ func drawKey(random *crypt.Random) (key crypt.Key) {
 	random.Fill(key[:])
 	return key
 }
+
+// GetWallTime returns the time that a correct wall clock shows.
+func (n *Network) GetWallTime() time.Time { return wallClockOrigin.Add(n.now) }

@@ -25,6 +25,8 @@ const (
 	uncommittedOverhead = 320
 	// uncommittedBatchSize per timing.UncommittedBatchInterval keeps the wakes after an outage below a group's usual load.
 	uncommittedBatchSize = 32
+	// startTimeRounding is by how much the rounding of an attempt's age and of its start can predate it.
+	startTimeRounding = timing.AgeStep + timing.RetainedTimeStep
 )
 
 // UncommittedRecord is a record that a member has accepted, and that its replica lacks.
@@ -235,7 +237,7 @@ func (l *Leader) sendUncommitted(now clock.Time, entry *uncommittedEntry) {
 		l.ReferUncommitted(now, &UncommittedRecord{identity: entry.identity, record: entry.record, ageSeconds: entry.ageSeconds})
 	case l.Replica.HasInboxCapacity() && !l.Pushes.IsOverloaded(now):
 		change := inbox.Change{Operation: inbox.Append, Record: entry.record, Age: clock.Stretch(age + timing.FrameLifetime), Deadline: now.Add(timing.CoreLifetime)}
-		change.Record.UnixMinute = inbox.GetUnixMinute(l.ReadWallClock().Add(-age))
+		change.Record.UnixMinute = inbox.GetUnixMinute(l.ReadWallClock().Add(-max(age-startTimeRounding, 0)))
 		entry.isProposed = l.Replica.ProposeInboxChange(now, &entry.identity, &change) || entry.isProposed
 	}
 }
