@@ -378,17 +378,32 @@ func TestCancelAfterLostDeliveriesLeavesAMissedCall(t *testing.T) {
 	requireMissedOnce(t, network, call)
 }
 
+// The leader rounds the time of the caller's last transmission to timing.RetainedTimeStep, so a wake between the two delays can take either path.
 func TestAbandonedLongInviteIsMissedAndPermitsASuspension(t *testing.T) {
 	t.Parallel()
-	network, bob, call := startHeldAttempt(t, phone.MaxDescriptionSize)
-	call.Caller.PowerOff()
-	network.Run(5 * time.Second)
-	bob.Wake()
-	network.WaitUntil(bob.IsRegistered)
-	network.Run(500 * time.Millisecond)
-	require.NoError(t, bob.StartSuspension())
-	require.True(t, network.RunUntil(bob.IsSuspended, 5*time.Second))
-	requireMissedOnce(t, network, call)
+	for name, test := range map[string]struct {
+		wakeDelay, suspensionTimeout time.Duration
+		isDelivered                  bool
+	}{
+		"delivered": {4 * time.Second, timing.CallerSilenceTimeout, true},
+		// The leader answers the first fetch after it has erased the attempt. The phone repeats it at least every 2.5 s until then.
+		"only fetched": {7 * time.Second, timing.AttemptRetention - 7500*time.Millisecond + 2500*time.Millisecond, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network, bob, call := startHeldAttempt(t, phone.MaxDescriptionSize)
+			call.Caller.PowerOff()
+			network.Run(test.wakeDelay)
+			invites := network.Copy(simnet.AtHop(simnet.LighthouseToSpine), isInvite)
+			bob.Wake()
+			network.WaitUntil(bob.IsRegistered)
+			network.Run(500 * time.Millisecond)
+			require.Equal(t, test.isDelivered, len(invites.Messages) > 0)
+			require.NoError(t, bob.StartSuspension())
+			require.True(t, network.RunUntil(bob.IsSuspended, test.suspensionTimeout))
+			requireMissedOnce(t, network, call)
+		})
+	}
 }
 
 func TestCallThatRangBeforeALogoutIsNotMissedAfterARestart(t *testing.T) {
