@@ -12,7 +12,7 @@ import (
 func (m *testMember) reportsReady() bool { return m.hasLease() && !m.IsDemotionEnding() }
 
 func (g *testGroup) areAllReady() bool {
-	return !slices.ContainsFunc(g.members[:], func(m *testMember) bool { return !m.reportsReady() })
+	return !slices.ContainsFunc(g.members, func(m *testMember) bool { return !m.reportsReady() })
 }
 
 // returnToWitness reconnects a demoted member to the leader only, so that the follower keeps its demotion.
