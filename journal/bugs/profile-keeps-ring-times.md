@@ -11,4 +11,4 @@
 - **Failed attempt.** Resetting the modification time after each write left the inode's change time, which no program can set, within 2 ms of the write.
   Without the write at the ring, a killed phone shows a call as missed that has rung. `TestProfileOfAKilledPhoneDoesNotDateItsLastRing` is expected to fail.
   It checks only the modification time, so its passing would not prove a fix.
-- **Tests.** `TestSavedCallTimesAreRoundedUpOnce`, `TestStoppedPhoneKeepsNoRecordThatWasSavedAtARing`.
+- **Tests.** `TestStateFileHasNoIDOfAnEndedCall`. Call records have since replaced the list of calls in the profile, and the tests of its rounding.
