@@ -81,16 +81,19 @@ func (n *network) runWithCalls(procedure func(*network)) {
 	require.NoError(t, secrets.WriteFile(filepath.Join(n.Path, audit.SecretsFile)))
 	// A network change makes a phone fetch the directory at once, not at its next keepalive.
 	n.waitForPhones = func() {
-		_, expected, err := n.ReadDirectory()
+		expected, err := n.ReadDirectoryCache()
 		require.NoError(t, err)
 		for _, member := range members {
-			member.ReportNetworkChange()
-			require.Eventually(t, func() bool {
+			readCache := func() []byte {
 				cached, _ := os.ReadFile(filepath.Join(member.GetDirectory(), authority.DirectoryFile))
-				return bytes.Equal(expected, cached)
-			}, timeout, pollInterval)
+				return cached
+			}
+			member.ReportNetworkChange()
+			require.Eventually(t, func() bool { return bytes.Contains(readCache(), expected.GetSigned()) }, timeout, pollInterval)
+			// The file also holds a topology.Fallback until a registration has followed the download.
 			member.ReportNetworkChange()
 			require.NoError(t, member.WaitOnline(localphonetest.NewContext(t)))
+			require.Eventually(t, func() bool { return bytes.Equal(expected.Encode(), readCache()) }, timeout, pollInterval)
 		}
 	}
 	longOutgoing, longIncoming, err := connectCall(localphonetest.NewContext(t), members[0], members[1])
