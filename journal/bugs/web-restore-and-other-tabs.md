@@ -5,5 +5,5 @@
 - **Cause.** Chromium's Web Locks belong to the deleted storage bucket. A later tab gets another set, so it takes the lock unasked and writes its own token, and an earlier page can never join that set. Locking closed the session without regard to the loss.
 - **Fix.** A restore replaces any storage that has no membership from another tab, and otherwise says why it cannot. All pages then reload, as does one that finds its storage empty. They wait for a service worker and for the end of a call.
   A locked page keeps the records in memory, encrypted under the password, and unlocking stores them.
-- **Cost.** A phone with a password asks for it after the reload. Calls between the deletion and a lock are missing from the history.
-- **Tests.** `TestRestoreAfterADeletionOfAllSiteData`, `TestLockInAnotherTabKeepsTheOnlyCopyOfTheIdentity`, `TestPageThatSleptDuringADeletionSharesItsLocks`, `TestStorageThatTheBrowserHasOnlyClosedIsRestored`.
+- **Cost.** A phone with a password asks for it after the reload.
+- **Tests.** `TestRestoreAfterADeletionOfAllSiteData`, `TestLockInAnotherTabKeepsTheOnlyCopyOfTheIdentity`, `TestPageThatSleptDuringADeletionSharesItsLocks`, `TestPageThatNeverHadTheDeletedStorageSharesItsLocks`, `TestStorageThatTheBrowserHasOnlyClosedIsRestored`.

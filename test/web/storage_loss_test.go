@@ -68,13 +68,17 @@ func TestRestoreAfterADeletionOfAllSiteData(t *testing.T) {
 func TestLockInAnotherTabKeepsTheOnlyCopyOfTheIdentity(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, networkOptions{})
-	first := n.join(n.startBrowser(aliceFrequency), "Alice")
+	caller, first := n.joinPair(n.startBrowser(bobFrequency))
 	address := first.readAddress()
 	first.setPassword()
 	second := first.openPage(string(n.site))
 	second.waitFor("#lockNow")
 	first.waitForStatus("statusOnline") // It has yielded the storage to the second tab, which could not open it.
 	n.deleteSiteData(first, "indexeddb")
+	first.waitFor("#storageRestore")
+	caller.click(".dial")
+	first.waitForStatus("incoming")
+	caller.click("#hangUp")
 	first.waitFor("#storageRestore")
 	second.click("#lockNow")
 	first.waitForText("Unlocking keeps them")
@@ -93,6 +97,7 @@ func TestLockInAnotherTabKeepsTheOnlyCopyOfTheIdentity(t *testing.T) {
 	waitForReload()
 	first.unlock()
 	require.Equal(t, address, first.readAddress())
+	require.Equal(t, []string{"Alice: Missed"}, first.listHistory())
 }
 
 // A page that has closed its storage gets no event for the deletion.
@@ -105,9 +110,28 @@ func TestPageThatSleptDuringADeletionSharesItsLocks(t *testing.T) {
 	n.deleteSiteData(p, "all")
 	p.call("Page.bringToFront", nil)
 	waitForReload()
-	p.fill("#invitation", n.createLink("Dave"))
-	p.click("#join")
-	p.waitForStatus("statusOnline")
+	n.requireCurrentLocks(p)
+}
+
+func TestPageThatNeverHadTheDeletedStorageSharesItsLocks(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, networkOptions{})
+	owner := n.join(n.startBrowser(aliceFrequency), "Alice")
+	owner.startScripts = []string{`Object.defineProperty(document, "hidden", { value: true, configurable: true })`}
+	p := owner.openPage(string(n.site))
+	p.waitFor("#useHere")
+	waitForReload := p.expectReload()
+	n.deleteSiteData(owner, "all")
+	owner.waitFor("#storageRestore")
+	owner.close()
+	waitForReload()
+	n.requireCurrentLocks(p)
+}
+
+// requireCurrentLocks checks that p, which has no identity, sees the lock of a new page.
+func (n *network) requireCurrentLocks(p page) {
+	n.tb.Helper()
+	p.waitFor("#invitation")
 	p.openPage(string(n.site) + "manifest.json").waitUntil(`location.pathname === "/manifest.json" && navigator.locks.request("probe", () => new Promise(() => { self.hasLock = true; })) && self.hasLock`)
 	p.waitUntil(`navigator.locks.query().then(({ held }) => held.some(({ name }) => name === "probe"))`)
 }

@@ -44,8 +44,12 @@ export function readUserData(storage: EncryptedStorage): UserData {
   return { history: [], unseenCount: 0, droppedCount: 0, region: "", needsLogin: false, ...(stored && JSON.parse(new TextDecoder().decode(stored))) };
 }
 
+export function encodeUserData(data: UserData): [recordName: string, contents: Uint8Array<ArrayBuffer>] {
+  return [recordName, new TextEncoder().encode(JSON.stringify(data))];
+}
+
 export function writeUserData(storage: EncryptedStorage, data: UserData): Promise<void> {
-  return storage.writeRecord(recordName, new TextEncoder().encode(JSON.stringify(data)));
+  return storage.writeRecord(...encodeUserData(data));
 }
 
 export function isMissed(entry: HistoryEntry): boolean {

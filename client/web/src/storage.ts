@@ -142,9 +142,10 @@ export class EncryptedStorage extends Emitter<{ loss: [] }> {
     });
   }
 
-  /** Lets a page lock a lost storage that has a passphrase. The result refers to neither the key nor a plaintext. */
-  async seal(): Promise<SealedRecords> {
+  /** Lets a page lock a lost storage that has a passphrase. The result also has `unsavedRecords`, and refers to neither the key nor a plaintext. */
+  async seal(unsavedRecords: [name: string, contents: Bytes][] = []): Promise<SealedRecords> {
     await this.#lastWrite;
+    for (const [name, contents] of unsavedRecords) this.#records.set(name, contents);
     return createSealedRecords(this.#database.name, this.#header, await this.#encryptAllRecords(this.#key, this.#header));
   }
 

@@ -5,9 +5,10 @@ import { Notifications } from "../notifications.ts";
 import { type Member, Session, storageName } from "../session.ts";
 import { hasSubscriptionChanged, updateSubscription } from "../subscription.ts";
 import { sleep } from "../timers.ts";
+import { encodeUserData } from "../user-data.ts";
 import { fetchSiteBootstrap, installBootstrapOnceUnreachable, openOrCreateProfile } from "./bootstrap.ts";
 import { Line } from "./line.ts";
-import { reloadAllPages, watchReloads } from "./reload.ts";
+import { announceStorageLoss, reloadAllPages, watchReloads, watchStorageLosses } from "./reload.ts";
 import { RetainedKey } from "./retained-key.ts";
 import { registerServiceWorker, startRuntime } from "./scripts.ts";
 
@@ -46,7 +47,7 @@ export class App {
   #releasePin: (() => void) | undefined;
   /** The only copy of the identity, if the page was locked while its storage was lost. */
   #sealedRecords: SealedRecords | undefined;
-  /** The page has used a storage, so an empty one means that the browser has deleted it. */
+  /** This page or another has used a storage, so an empty one means that the browser has deleted it. */
   #hasUsedStorage = false;
   #isEnrolling = false;
   #isSubscribing = false;
@@ -58,6 +59,9 @@ export class App {
     this.handleChange = handleChange;
     watchErasures(() => this.#erasePage(waitForErasure));
     watchReloads(() => this.#mayReload());
+    watchStorageLosses(() => {
+      this.#hasUsedStorage = true;
+    });
   }
 
   get phase(): Phase {
@@ -219,7 +223,7 @@ export class App {
     await this.#enqueue(async () => {
       this.#key.clear(); // An earlier transition may have opened the storage.
       await Promise.race([this.session?.suspend(), sleep(lockSuspensionMillis)]);
-      if (this.session && this.isStorageLost) this.#sealedRecords = await this.session.storage.seal();
+      if (this.session && this.isStorageLost) this.#sealedRecords = await this.session.storage.seal([encodeUserData(this.session.data)]);
       await this.#closeSession("locked");
       if (this.#forcedPhase === "locked") this.#forcedPhase = undefined;
     });
@@ -283,6 +287,7 @@ export class App {
   /** The pin keeps the session even while the page is frozen. A device that has not joined has nothing to keep, and needs a new database. */
   #handleStorageLoss(storage: EncryptedStorage): void {
     this.#hasUsedStorage = true;
+    announceStorageLoss();
     this.#releasePin?.();
     void this.#ownership?.pin(
       new Promise<void>((resolve) => {

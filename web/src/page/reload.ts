@@ -3,6 +3,16 @@ import { sleep } from "../timers.ts";
 const pollIntervalMillis = 250;
 
 const channel = new BroadcastChannel("mist/reload");
+const lossChannel = new BroadcastChannel("mist/loss");
+
+/** Only the page that has the storage open learns of its deletion from the browser. */
+export function announceStorageLoss(): void {
+  lossChannel.postMessage(null);
+}
+
+export function watchStorageLosses(handleLoss: () => void): void {
+  lossChannel.onmessage = handleLoss;
+}
 
 /** Reloads this page when another one calls `reloadAllPages`, as soon as `mayReload` returns true. */
 export function watchReloads(mayReload: () => boolean): void {
