@@ -94,7 +94,9 @@ func listStatusRouters(topologyPath, clusterDirectory string, addresses []string
 			return nil, nil, err
 		}
 		for _, router := range spec.Routers {
-			routers = append(routers, &status.Router{Name: router.Name, Level: router.Level, HomeName: router.Home, IsRetiring: router.Retiring, AdminAddress: router.AdminAddress})
+			routers = append(routers, &status.Router{
+				Name: router.Name, Level: router.Level, HomeName: router.Home, GroupName: router.Group, IsRetiring: router.Retiring, AdminAddress: router.AdminAddress,
+			})
 		}
 	case clusterDirectory != "":
 		if routers, spec, err = listClusterRouters(clusterDirectory); err != nil {

@@ -18,14 +18,32 @@ func (n *Network) assignSlots(id topology.Home, finishedMove uint64, previous *N
 	}
 	home.Slots, home.Move, home.InitialSlots, home.IntermediateSlots = old.Slots, old.Move, old.InitialSlots, old.IntermediateSlots
 	home.MoveSlots(old.Slots.Rebalance(groups), n.Version)
+	if home.Move == old.Move && n.removesSomeRetiringGroups(id, previous) {
+		// The moves that have waited for a removed group start only now, so finishedMove must not permit the removal of their sources.
+		home.appendSlotMap(home.Slots, n.Version)
+	}
 	return n.checkRemovedGroups(id, finishedMove, previous)
+}
+
+// removesSomeRetiringGroups reports whether n removes a lighthouse group of home id, and keeps one that is retiring.
+func (n *Network) removesSomeRetiringGroups(id topology.Home, previous *Network) bool {
+	return slices.ContainsFunc(previous.Groups, func(group Group) bool { return n.removesLighthouseGroup(id, &group) }) &&
+		slices.ContainsFunc(n.Nodes, func(node Node) bool { return node.Level == topology.Lighthouse && node.Home == id && node.Spec.Retiring })
+}
+
+// removesLighthouseGroup reports whether group, which is of an earlier version, is a lighthouse group of home id that n lacks.
+func (n *Network) removesLighthouseGroup(id topology.Home, group *Group) bool {
+	return group.Level == topology.Lighthouse && group.Home == id && n.FindGroup(group.Level, group.Name) == nil
 }
 
 // MoveSlots makes slots the slot map from version on.
 func (h *HomeState) MoveSlots(slots topology.SlotMap, version uint64) {
-	if slices.Equal(slots, h.Slots) {
-		return
+	if !slices.Equal(slots, h.Slots) {
+		h.appendSlotMap(slots, version)
 	}
+}
+
+func (h *HomeState) appendSlotMap(slots topology.SlotMap, version uint64) {
 	if h.Move == 0 {
 		h.InitialSlots = h.Slots
 	} else {
@@ -73,7 +91,7 @@ func (n *Network) checkRemovedGroups(id topology.Home, finishedMove uint64, prev
 	old := previous.GetHome(id)
 	for _, group := range previous.Groups {
 		switch {
-		case group.Level != topology.Lighthouse || group.Home != id || n.FindGroup(group.Level, group.Name) != nil:
+		case !n.removesLighthouseGroup(id, &group):
 		case slices.Contains(old.Slots, group.Key.ID):
 			return fmt.Errorf("group %q: has bindings; before you remove it, set retiring = true on its lighthouses and publish", group.Name)
 		case finishedMove != old.Move:

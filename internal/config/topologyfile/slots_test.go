@@ -60,3 +60,36 @@ func TestLighthouseGroupIsAddedAndRemoved(t *testing.T) {
 	spec.Routers = allRouters
 	requireRefusal("needs new names")
 }
+
+func TestRemovalOfAnAbsentGroupDoesNotPermitThatOfItsSource(t *testing.T) {
+	spec := newSpec(t, "small")
+	var network *Network
+	publishSpec := func() error {
+		next, err := Resolve(spec, network)
+		if err == nil {
+			network = next
+		}
+		return err
+	}
+	retireGroup := func(group string) {
+		for index := range spec.Routers {
+			router := &spec.Routers[index]
+			router.Retiring = router.Retiring || router.Level == topology.Lighthouse && router.Group == group
+		}
+		require.NoError(t, publishSpec())
+	}
+	require.NoError(t, publishSpec())
+	initialCount := len(spec.Routers)
+	source := spec.Routers[slices.IndexFunc(spec.Routers, func(router RouterSpec) bool { return router.Level == topology.Lighthouse })].Group
+	for _, name := range []string{"a", "b", "c"} {
+		spec.Routers = append(spec.Routers, RouterSpec{Name: name, Level: topology.Lighthouse, Group: "absent", Address: name + ".example:1"})
+	}
+	retireGroup(source)
+	retireGroup("absent")
+	spec.Routers, spec.FinishedMove = spec.Routers[:initialCount], 3
+	require.NoError(t, publishSpec())
+	spec.Routers = slices.DeleteFunc(spec.Routers, func(router RouterSpec) bool { return router.Retiring })
+	require.ErrorContains(t, publishSpec(), "may still have bindings")
+	spec.FinishedMove = 4
+	require.NoError(t, publishSpec())
+}

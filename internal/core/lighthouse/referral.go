@@ -14,8 +14,12 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-// maxReferralCount ends the loop between two groups while neither serves a slot.
-const maxReferralCount = 3
+const (
+	// maxReferralCount ends the loop between two groups while neither serves a slot.
+	maxReferralCount = 3
+	// bypassReferralCount marks a referral that has skipped an unreachable owner of its slot. Only a group that serves the slot handles it.
+	bypassReferralCount = maxReferralCount + 1
+)
 
 // referral carries a message between the group whose keys open it and the group that has the binding.
 // The two differ after a move of slots, until the phones have new handles and the new directory. It also carries a message from a
@@ -91,7 +95,32 @@ func (l *Lighthouse) referToOwner(slot int, message *referral, class wire.Class,
 		return
 	}
 	message.count++
-	l.sendReferral(owner, message, class, deadline)
+	if l.sendReferral(owner, message, class, deadline) {
+		return
+	}
+	if earlier, found := l.findEarlierSource(slot, owner); found {
+		message.count = bypassReferralCount
+		l.sendReferral(earlier, message, class, deadline)
+	}
+}
+
+// findEarlierSource returns the latest reachable owner of slot before source, if slot moves from source to this group. That owner still
+// serves the slot if source has never run.
+func (l *Lighthouse) findEarlierSource(slot int, source topology.GroupID) (earlier topology.GroupID, found bool) {
+	var candidate topology.GroupID
+	for move := range l.slotHistory.IterateMoves(slot) {
+		if move.Source == source && move.Target == l.view.Self.Group {
+			earlier = candidate
+		} else if move.HasSource() && move.Source != l.view.Self.Group && move.Source != source && l.hasRouteTo(move.Source) {
+			candidate = move.Source
+		}
+	}
+	return earlier, earlier != 0
+}
+
+func (l *Lighthouse) hasRouteTo(group topology.GroupID) bool {
+	_, found := l.Network.SelectRoute(node.NewGroupDestination(topology.Lighthouse, group), node.SelectNearest)
+	return found
 }
 
 // KindReferPeerHandle sends a peer handle that this group cannot open to the other owners of the sender's slot.
@@ -110,7 +139,8 @@ func (l *Lighthouse) referPeerHandle(senderSlot int, sealed *handle.Peer, forwar
 	}
 }
 
-func (l *Lighthouse) sendReferral(group topology.GroupID, message *referral, class wire.Class, deadline clock.Time) {
+// sendReferral reports whether there is a route to group.
+func (l *Lighthouse) sendReferral(group topology.GroupID, message *referral, class wire.Class, deadline clock.Time) bool {
 	policy := node.SelectPolicy(message.flags, node.SelectNearest)
 	switch class {
 	case wire.ClassRegister:
@@ -121,9 +151,10 @@ func (l *Lighthouse) sendReferral(group topology.GroupID, message *referral, cla
 	route, found := l.Network.SelectRoute(node.NewGroupDestination(topology.Lighthouse, group), policy)
 	if !found {
 		l.Metrics.CountDrop("no_lighthouse")
-		return
+		return false
 	}
 	l.Network.Forward(route, class, deadline, message.append(l.buffers.output[:0]))
+	return true
 }
 
 // findLeader returns the other member that leads, if it answers or this member still follows it. The election allows for a leader's
@@ -188,7 +219,7 @@ func (l *Lighthouse) sendCopies(forward *signaling.Forward, callee *signaling.Lo
 // serve that slot yet. No group can then change the binding, so this one's row is no older than that of a replica which lags.
 func (l *Lighthouse) isReturnedToSource(phone *signaling.Locator, referralCount uint8) bool {
 	_, _, found := l.replica.LookupPrefix(phone.Prefix)
-	return referralCount > 0 && found && l.replica.HasReleased(int(phone.Slot))
+	return referralCount > 0 && referralCount != bypassReferralCount && found && l.replica.HasReleased(int(phone.Slot))
 }
 
 // referIfMoved reports whether another group serves the recipient of forward, and then passes it on.

@@ -49,17 +49,16 @@ func (n *Network) SumMoves(home topology.Home) (total Move, isFinished bool) {
 	return total, total.MovingSlotCount == 0 && total.SlotCount == topology.SlotCount
 }
 
-// listAbsentRetiringLighthouses returns the names of the retiring lighthouses of home, or nil if any of them answers.
+// listAbsentRetiringLighthouses returns the names of the retiring lighthouses of home in whose group none answers.
 func (n *Network) listAbsentRetiringLighthouses(home topology.Home) (names []string) {
 	for _, router := range n.Routers {
 		isInHome := home.IsRegional() && router.HomeName == n.getHomeName(home) || !home.IsRegional() && router.HomeName == ""
-		if router.Level != topology.Lighthouse || !router.IsRetiring || !isInHome {
-			continue
+		isAnsweringMember := func(other *Router) bool {
+			return other.Level == topology.Lighthouse && other.GroupName == router.GroupName && other.Report != nil
 		}
-		if router.Report != nil {
-			return nil
+		if router.Level == topology.Lighthouse && router.IsRetiring && isInHome && !slices.ContainsFunc(n.Routers, isAnsweringMember) {
+			names = append(names, safetext.Escape(router.Name))
 		}
-		names = append(names, safetext.Escape(router.Name))
 	}
 	return names
 }
@@ -84,8 +83,8 @@ func (n *Network) writeMove(output io.Writer, home topology.Home) {
 	switch {
 	case total.Version == 0:
 	case !isFinished && total.SlotCount == topology.SlotCount && isPublished && len(absent) > 0:
-		fmt.Fprintf(output, "%sThe retiring lighthouses do not answer, and the others serve every slot. If they have never run, set finished_move = %d in %s, "+
-			"remove %s, and publish. Otherwise start them.\n", prefix, total.Version, location, strings.Join(absent, ", "))
+		fmt.Fprintf(output, "%sA retiring group does not answer, and the others serve every slot. If it has never run, set finished_move = %d in %s, "+
+			"remove only %s, and publish. Otherwise start it.\n", prefix, total.Version, location, strings.Join(absent, ", "))
 	case !isFinished:
 		fmt.Fprintf(output, "%sSlots are moving: the lighthouses that answer serve %d of %d, and have %d slot steps left. Keep all lighthouses running.\n",
 			prefix, total.SlotCount, topology.SlotCount, total.MovingSlotCount)

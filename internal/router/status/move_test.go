@@ -47,3 +47,18 @@ func TestRemovalIsReportedAsSafeOnlyAfterTheMove(t *testing.T) {
 		require.Contains(t, output.String(), test.expected, name)
 	}
 }
+
+func TestAbsentGroupIsNamedWhileAnotherRetiringGroupAnswers(t *testing.T) {
+	newReport := func(group topology.GroupID) *Report {
+		return &Report{Group: group, TopologyVersion: 3, Move: &Move{Version: 3, SlotCount: 2048, MovingSlotCount: 2048}}
+	}
+	network := Network{Routers: []*Router{
+		{Name: "a-1", Level: topology.Lighthouse, GroupName: "a", Report: newReport(1)},
+		{Name: "b-1", Level: topology.Lighthouse, GroupName: "b", IsRetiring: true, Report: newReport(2)},
+		{Name: "b-2", Level: topology.Lighthouse, GroupName: "b", IsRetiring: true},
+		{Name: "x-1", Level: topology.Lighthouse, GroupName: "x", IsRetiring: true},
+	}}
+	var output strings.Builder
+	network.writeMove(&output, topology.GlobalHome)
+	require.Contains(t, output.String(), "finished_move = 3 in the topology, remove only x-1, and")
+}

@@ -39,8 +39,9 @@ type Router struct {
 	AdminAddress string         `json:"admin_address"`
 	// HomeName is the home of a regional spine or lighthouse in the topology.
 	HomeName string `json:"home_name,omitempty"`
-	// IsRetiring is that of the topology.
-	IsRetiring bool `json:"retiring,omitempty"`
+	// GroupName and IsRetiring are those of the topology.
+	GroupName  string `json:"group_name,omitempty"`
+	IsRetiring bool   `json:"retiring,omitempty"`
 	// Report is nil if the router did not answer.
 	Report   *Report  `json:"report"`
 	Problems []string `json:"problems,omitempty"`
