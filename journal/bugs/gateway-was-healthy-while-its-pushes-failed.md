@@ -4,5 +4,5 @@
 - **Symptom.** A gateway that could not reach its push service woke nobody, while `mist status`, the probe and the alerts reported nothing.
 - **Cause.** The reply to a lighthouse's ping showed only that the gateway ran with the right key and time.
 - **Fix.** The reply has an optional flag once every push to some service has failed for 3 minutes. It does not name the service, which could name a member's country.
-- **Cost.** A gateway keeps the times of the first and last failure of each service for 10 minutes. A member with a broken subscription can raise the alert if nobody else uses its service.
+- **Cost.** A gateway keeps the times of the first and last failure of each service for 10 minutes.
 - **Tests.** `TestServiceThatAcceptsNoPushIsReported`, `TestServiceCheckNamesAWrongKeyAndAWrongClock`.

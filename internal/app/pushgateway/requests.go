@@ -149,7 +149,7 @@ func (g *Gateway) startPush(ctx context.Context, now time.Time, request *push.Re
 		outcome := g.serviceSenders[serviceIndex].sendMessage(ctx, subscription.Endpoint, &secrets.message)
 		g.countResult(outcome)
 		endTime := now.Add(time.Since(startTime))
-		g.serviceSenders[serviceIndex].failures.recordResult(endTime, outcome)
+		g.serviceSenders[serviceIndex].failures.recordResult(endTime, subscription.Endpoint, outcome)
 		switch outcome {
 		case resultAccepted:
 			g.serviceSenders[serviceIndex].grantRetry(endTime)

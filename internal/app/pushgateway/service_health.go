@@ -1,6 +1,7 @@
 package pushgateway
 
 import (
+	"crypto/sha256"
 	"sync"
 	"time"
 
@@ -10,36 +11,44 @@ import (
 // failureRun is the consecutive failures of the pushes to one service. It is safe for concurrent use.
 type failureRun struct {
 	mutex sync.Mutex
-	// Both times are zero after a success.
-	firstTime, lastTime time.Time
+	// failures is zero after a success.
+	failures failureSummary
 }
 
-// recordResult ignores the results that concern only one endpoint.
-func (r *failureRun) recordResult(now time.Time, outcome result) {
+type failureSummary struct {
+	firstTime, lastTime time.Time
+	// firstDigest is one byte of the hash of the first endpoint that has failed. It tells most other endpoints apart, and identifies none.
+	firstDigest         byte
+	hasSeveralEndpoints bool
+}
+
+// recordResult ignores the results that always concern only one endpoint.
+func (r *failureRun) recordResult(now time.Time, endpoint string, outcome result) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch outcome {
 	case resultAccepted:
-		r.firstTime, r.lastTime = time.Time{}, time.Time{}
+		r.failures = failureSummary{}
 	case resultFailed, resultRejected:
-		if now.Sub(r.lastTime) >= timing.PushFailureRetention {
-			r.firstTime = now
+		digest := sha256.Sum256([]byte(endpoint))[0]
+		if now.Sub(r.failures.lastTime) >= timing.PushFailureRetention {
+			r.failures = failureSummary{firstTime: now, firstDigest: digest}
 		}
-		r.lastTime = now
+		r.failures.lastTime, r.failures.hasSeveralEndpoints = now, r.failures.hasSeveralEndpoints || digest != r.failures.firstDigest
 	}
 }
 
-// checkDuration erases a run that has expired, and reports whether the run has lasted timing.PushFailureDelay.
+// checkDuration erases a run that has expired, and reports whether the run has several endpoints and has lasted timing.PushFailureDelay.
 func (r *failureRun) checkDuration(now time.Time) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if now.Sub(r.lastTime) >= timing.PushFailureRetention {
-		r.firstTime, r.lastTime = time.Time{}, time.Time{} // They would date a push.
+	if now.Sub(r.failures.lastTime) >= timing.PushFailureRetention {
+		r.failures = failureSummary{} // It would date a push.
 	}
-	return r.lastTime.Sub(r.firstTime) >= timing.PushFailureDelay
+	return r.failures.hasSeveralEndpoints && r.failures.lastTime.Sub(r.failures.firstTime) >= timing.PushFailureDelay
 }
 
-// HasFailingService reports whether every push to some service has failed for timing.PushFailureDelay.
+// HasFailingService reports whether every push to some service has failed for timing.PushFailureDelay, at more than one endpoint.
 func (g *Gateway) HasFailingService(now time.Time) (hasFailure bool) {
 	for _, s := range g.serviceSenders {
 		hasFailure = s.failures.checkDuration(now) || hasFailure

@@ -1,6 +1,7 @@
 package pushgateway
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -16,10 +17,15 @@ func TestServiceThatAcceptsNoPushIsReported(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(int(status.Load())) }))
 	t.Cleanup(server.Close)
 	f := newFixture(t, server.URL)
+	workingEndpoint := f.subscription.Endpoint
 	sendPush := func(responseStatus int32) (isReported bool) {
 		f.now = f.now.Add(timing.PushFailureDelay * 3 / 4)
 		status.Store(responseStatus)
-		f.sendRequest(f.sealToken(server.URL))
+		for index := range 8 {
+			f.subscription.Endpoint = fmt.Sprint(server.URL, "/", index)
+			f.sendRequest(f.sealToken(server.URL))
+		}
+		f.subscription.Endpoint = workingEndpoint
 		f.sendRequest(f.sealToken(f.service.URL)) // Another service works throughout.
 		return f.HasFailingService(f.now)
 	}
@@ -29,4 +35,17 @@ func TestServiceThatAcceptsNoPushIsReported(t *testing.T) {
 	}
 	f.now = f.now.Add(timing.PushFailureRetention)
 	require.False(t, sendPush(http.StatusForbidden))
+}
+
+func TestFailuresOfOneEndpointDoNotReportItsService(t *testing.T) {
+	for _, status := range []int{http.StatusForbidden, http.StatusInsufficientStorage} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(status) }))
+		t.Cleanup(server.Close)
+		f := newFixture(t, server.URL)
+		for range 4 {
+			f.now = f.now.Add(timing.PushFailureDelay)
+			require.Empty(t, f.sendRequest(f.sealToken(server.URL)), "the push has not started")
+			require.False(t, f.HasFailingService(f.now))
+		}
+	}
 }
