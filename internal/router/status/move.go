@@ -21,9 +21,9 @@ type Move struct {
 	DrainSeconds int `json:"drain_seconds"`
 }
 
-// IsDispensable reports whether the router is retiring, and no member depends on it. A lighthouse serves members until its group's move ends.
+// IsDispensable reports whether the router is retiring, and no member depends on it. Phones address a lighthouse until its group's move has ended and drained.
 func (r *Report) IsDispensable() bool {
-	return r.Retiring && (r.Level != topology.Lighthouse || r.Move != nil && r.Move.SlotCount == 0 && r.Move.MovingSlotCount == 0)
+	return r.Retiring && (r.Level != topology.Lighthouse || r.Move != nil && r.Move.SlotCount == 0 && r.Move.MovingSlotCount == 0 && r.Move.DrainSeconds == 0)
 }
 
 // SumMoves sums the groups' reports of the newest move in home. isFinished requires that they account for every slot.

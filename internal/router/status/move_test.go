@@ -62,3 +62,10 @@ func TestAbsentGroupIsNamedWhileAnotherRetiringGroupAnswers(t *testing.T) {
 	network.writeMove(&output, topology.GlobalHome)
 	require.Contains(t, output.String(), "finished_move = 3 in the topology, remove only x-1, and")
 }
+
+func TestRetiringLighthouseIsIndispensableUntilItsMoveHasDrained(t *testing.T) {
+	for move, expected := range map[Move]bool{{}: true, {SlotCount: 1}: false, {MovingSlotCount: 1}: false, {DrainSeconds: 1}: false} {
+		report := Report{Level: topology.Lighthouse, Retiring: true, Move: &move}
+		require.Equal(t, expected, report.IsDispensable(), "%+v", move)
+	}
+}
