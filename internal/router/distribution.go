@@ -68,7 +68,7 @@ func (r *Router) loadDocuments(view *topology.View) {
 // Submit installs an update file and passes it on to the other routers. One that this router refuses goes no further.
 func (r *Router) Submit(ctx context.Context, encoded []byte) error {
 	for deadline := time.Now().Add(timing.SubmissionLinkTimeout); ; {
-		if err := r.submitDocument(ctx, encoded); !errors.Is(err, errLinksMissing) || time.Now().After(deadline) {
+		if err := r.submitDocument(ctx, encoded); !errors.Is(err, errRouterIsNew) || time.Now().After(deadline) {
 			return err
 		}
 		select {
@@ -79,24 +79,13 @@ func (r *Router) Submit(ctx context.Context, encoded []byte) error {
 	}
 }
 
-var errLinksMissing = errors.New("the router was started with this topology and lacks links, so it cannot pass the update on; " +
-	"submit it to a router that ran before this publication, or that has all its links")
+var errRouterIsNew = errors.New("the router is new and has not yet received an update from the network, which may therefore refuse its links; " +
+	"submit the update to a router that ran before this one was added")
 
-// mayBeAddedBy reports whether the routers that lack submitted may not know this one. They would then refuse its links, and so never get that update.
-func (r *Router) mayBeAddedBy(submitted *document.Document) bool {
-	return submitted.Kind == topology.KindTopology && r.documents[submitted.Kind].Document == nil &&
-		submitted.Version > 1 && submitted.Version == r.configuration.Load().View.Version
-}
-
-// isLinkedToNetwork reports whether the router reaches the spines, every other home, and most neighbors at each adjacent level. Routers that
-// are added together have links among themselves. It must run on the event loop.
-func (r *Router) isLinkedToNetwork(view *topology.View) bool {
-	for _, level := range []topology.Level{view.Self.Level - 1, view.Self.Level + 1} {
-		if healthyCount, totalCount := r.countLinks(view, level); totalCount > 0 && 2*healthyCount <= totalCount {
-			return false
-		}
-	}
-	return len(r.listUnreachableHomes(view)) == 0 && (view.Self.Level != topology.Portal || !r.isIsolated())
+// mayBeUnknown reports whether the routers that lack a topology update may not know this one. They would then refuse its links, and so never
+// get that update. A working link proves nothing, because routers that are added together have links among themselves.
+func (r *Router) mayBeUnknown() bool {
+	return r.configuration.Load().View.IsAdded && r.documents[topology.KindTopology].Document == nil
 }
 
 func (r *Router) submitDocument(ctx context.Context, encoded []byte) error {
@@ -112,11 +101,8 @@ func (r *Router) submitDocument(ctx context.Context, encoded []byte) error {
 		case submitted.Version <= held.GetVersion() && !bytes.Equal(submitted.SignedManifest, held.SignedManifest):
 			return fmt.Errorf("rollback refused: update has %s version %d, and the router has another of version %d; submit the newest update, "+
 				"or if this is the newest, run `mist authority recover` and publish again", submitted.Kind, submitted.Version, held.Version)
-		case r.mayBeAddedBy(submitted):
-			var isLinked bool
-			if !r.loop.Call(ctx, func() { isLinked = r.isLinkedToNetwork(r.configuration.Load().View) }) || !isLinked {
-				return errLinksMissing
-			}
+		case submitted.Kind == topology.KindTopology && r.mayBeUnknown():
+			return errRouterIsNew
 		}
 		if err := r.installDocument(ctx, submitted); err != nil {
 			return err

@@ -5,7 +5,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -66,7 +68,9 @@ func TestSubmissionToAnAddedRouterFailsOrReachesTheOldOnes(t *testing.T) {
 		_, err := runMist(t, "router", "submit", "--admin", added[0].AdminAddress, n.getUpdatePath())
 		return err
 	}
-	require.ErrorContains(t, submitUpdate(), "submit it to a router that ran before")
+	require.ErrorContains(t, submitUpdate(), "to a router that ran before")
+	n.publishUpdate()
+	require.ErrorContains(t, submitUpdate(), "to a router that ran before", "a later publication")
 	report, err := status.Fetch(t.Context(), added[0].AdminAddress)
 	require.NoError(t, err)
 	require.Empty(t, report.Updates, "a repeated submission would be accepted")
@@ -74,11 +78,30 @@ func TestSubmissionToAnAddedRouterFailsOrReachesTheOldOnes(t *testing.T) {
 	require.Eventually(t, func() bool { return submitUpdate() == nil }, timeout, pollInterval)
 }
 
+func TestAddedRouterRefusesAnUpdateAlthoughMostOfItsLinksWork(t *testing.T) {
+	clustertest.SkipIfShort(t)
+	t.Parallel()
+	n := startCluster(t, cluster.Options{})
+	var spines []topologyfile.RouterSpec
+	for index := range 2 * (len(n.ListRouters(topology.Spine))/2 + 1) {
+		spine := topologyfile.RouterSpec{Name: fmt.Sprint("new-spine-", index), Level: topology.Spine, Group: fmt.Sprint("new-spines-", index/2)}
+		n.prepareMachine(&spine)
+		spines = append(spines, spine)
+	}
+	n.spec.Routers = append(n.spec.Routers, spines...)
+	lighthouses := n.publishNewLighthouseGroup()
+	for _, router := range slices.Concat(spines, lighthouses) {
+		n.startRouter(&router)
+	}
+	_, err := runMist(t, "router", "submit", "--admin", lighthouses[0].AdminAddress, n.getUpdatePath())
+	require.ErrorContains(t, err, "to a router that ran before")
+}
+
 // The alerts omit each router whose mist_retiring is 1.
 func TestRetiringLighthouseIsMonitoredWhileItServesMembers(t *testing.T) {
 	clustertest.SkipIfShort(t)
 	t.Parallel()
-	n := startCluster(t, cluster.Options{})
+	n := startNetwork(t, twoRegions, 30*time.Second) // The drain takes two handle epochs.
 	old := n.ListRouters(topology.Lighthouse)
 	for _, router := range old {
 		n.findSpec(router.Name).Retiring = true
@@ -95,5 +118,10 @@ func TestRetiringLighthouseIsMonitoredWhileItServesMembers(t *testing.T) {
 	for _, router := range added {
 		n.startRouter(&router)
 	}
+	n.waitForReports(old[:1], 3*time.Minute, func(report *status.Report) bool {
+		latest = report
+		return report.Metrics["mist_retiring"] == 1
+	})
+	require.Equal(t, &status.Move{Version: 2}, latest.Move, "the alerts omit a lighthouse that phones still address")
 	n.waitForReports(old, timeout, func(report *status.Report) bool { return report.Metrics["mist_retiring"] == 1 })
 }

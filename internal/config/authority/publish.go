@@ -182,6 +182,11 @@ func (a *Authority) assignRouterKeys(network *topologyfile.Network) error {
 			continue
 		}
 		node.PublicKey, node.StaticKey = request.PublicKey, request.StaticKey
+		if old := a.getPublishedNetwork().FindNode(node.Name); old != nil && old.PublicKey == node.PublicKey {
+			node.AddedVersion = old.AddedVersion
+		} else if network.Version > 1 {
+			node.AddedVersion = network.Version
+		}
 		if node.Spec.IsUnlisted() {
 			node.StaticKeyDigest = topology.HashPortalKey(request.StaticKey)
 		}

@@ -11,6 +11,7 @@ import (
 func (n *Network) GetView(node *Node) *topology.View {
 	view := &topology.View{Version: n.Version, Self: node.Router, Authorities: n.Authorities, HandleEpoch: n.HandleEpoch}
 	for index := range n.Nodes {
+		view.IsAdded = view.IsAdded || !n.Nodes[index].Revoked && n.Nodes[index].AddedVersion < node.AddedVersion
 		if other := &n.Nodes[index].Router; node.IsNeighbor(other) {
 			view.Neighbors = append(view.Neighbors, *other)
 		}

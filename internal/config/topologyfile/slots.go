@@ -28,7 +28,9 @@ func (n *Network) assignSlots(id topology.Home, finishedMove uint64, previous *N
 // removesSomeRetiringGroups reports whether n removes a lighthouse group of home id, and keeps one that is retiring.
 func (n *Network) removesSomeRetiringGroups(id topology.Home, previous *Network) bool {
 	return slices.ContainsFunc(previous.Groups, func(group Group) bool { return n.removesLighthouseGroup(id, &group) }) &&
-		slices.ContainsFunc(n.Nodes, func(node Node) bool { return node.Level == topology.Lighthouse && node.Home == id && node.Spec.Retiring })
+		slices.ContainsFunc(n.Nodes, func(node Node) bool {
+			return node.Level == topology.Lighthouse && node.Home == id && node.Spec.Retiring
+		})
 }
 
 // removesLighthouseGroup reports whether group, which is of an earlier version, is a lighthouse group of home id that n lacks.

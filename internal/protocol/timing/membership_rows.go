@@ -24,6 +24,6 @@ const (
 	// each MiB of the file. That allows 200 ms for each commit of 512 entries, and the transfer.
 	ListCommitTimeout    = 30 * time.Second
 	ListCommitTimePerMiB = 30 * time.Second
-	// SubmissionLinkTimeout is how long a submission waits for the links of a router that may just have started.
+	// SubmissionLinkTimeout is how long a submission waits for a new router to get its first update from a neighbor.
 	SubmissionLinkTimeout = 5 * time.Second
 )

@@ -37,6 +37,8 @@ type Router struct {
 	UnlistedSet uint32 `cbor:"8,keyasint,omitempty" json:",omitempty"`
 	// StaticKeyDigest is zero except at an unlisted portal. With it, an authority that was recovered from views can revoke the portal.
 	StaticKeyDigest PortalKeyDigest `cbor:"9,keyasint,omitzero" json:",omitzero"`
+	// AddedVersion is the version that has added the router or its key. It is zero for the first version, and if release 8bd45e4d or earlier signed it.
+	AddedVersion uint64 `cbor:"10,keyasint,omitempty" json:",omitempty"`
 }
 
 // View is the part of the topology that one router may know. A lighthouse's slots, moves, TURN secret and
@@ -50,6 +52,8 @@ type View struct {
 	// GroupName names the router's own group, and IsRetiring announces its removal. Both are for monitoring only.
 	GroupName  string `cbor:"60,keyasint,omitempty"`
 	IsRetiring bool   `cbor:"61,keyasint,omitempty"`
+	// IsAdded is set if some router of the network has a lower AddedVersion than Self, and so may not know it.
+	IsAdded bool `cbor:"62,keyasint,omitempty"`
 	// KeyGeneration selects the group secret that seals new handles.
 	KeyGeneration uint8 `cbor:"5,keyasint,omitempty"`
 	// HandleEpoch is the rotation period of handle keys.
