@@ -25,8 +25,7 @@ The issuer spends a code in its own file only after the commit. In the other ord
 The old file does not show which codes are spent, because each record is sealed under its code, and cancelled codes were deleted. So they cannot get rows.
 One row commits a hash of all invitations at the conversion instead. An older snapshot has another hash, and stops the issuer.
 
-A snapshot that is restored before that row is committed goes unnoticed, and this is a limit. The issuer redeems nothing between the conversion and the commit, so only a snapshot from before the conversion matters.
-The earlier release kept no durable record outside the issuer's disk. An upgrade from that snapshot therefore has the same input as an upgrade of a network in which the code was never spent, where the code must work.
+A snapshot that is restored before that row is committed is [detected by the checkpoints](bugs/upgrade-ignored-issuer-checkpoints.md) that the lighthouses of 42c8ca2a stored. Without any, it has the same input as an upgrade of a network in which the code was never spent.
 
 ## What failed
 
@@ -37,5 +36,5 @@ all six seeds showed two rows for one code.
 
 - A code waits while its group is down, even if the phone's group runs.
 - A code works twice if the issuer's disk is restored, and a lighthouse is seized, the code's group has lost its data, or most clocks were over 30 days ahead.
-- A snapshot that is restored before the hash is committed, or after a `recover` that preceded it, goes unnoticed.
+- A snapshot that is restored before the hash is committed in a network without checkpoints, or after a `recover` that preceded it, goes unnoticed.
 - Without the parser of bbolt's pages, damage is found by bbolt's statistics, the checksum and recovered faults. A damaged free list is no longer checked.

@@ -72,7 +72,7 @@ func (i *issuerCommands) newServeCommand() *cobra.Command {
 		server := issuer.NewServer(service, logger)
 		servers, ctx := errgroup.WithContext(command.Context())
 		servers.Go(func() error {
-			return server.Serve(ctx, reachability.AnswerIssuerPings(socket, service.GetChannelKey(), time.Now, server.HandlePing))
+			return server.Serve(ctx, reachability.AnswerIssuerPings(socket, service.GetChannelKey(), time.Now, server.HandlePing, server.HandleCheckpoint))
 		})
 		if metricsAddress.IsValid() {
 			servers.Go(func() error { return serveMetrics(ctx, metricsAddress, server.Requests) })

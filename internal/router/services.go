@@ -2,6 +2,8 @@ package router
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -9,8 +11,12 @@ import (
 
 	"github.com/vanterra/mist/internal/app/reachability"
 	"github.com/vanterra/mist/internal/config/bundle"
+	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
+
+// issuerCheckpointFile is in the bundle directory of a lighthouse that has run release 42c8ca2a.
+const issuerCheckpointFile = "issuer.checkpoint"
 
 var serviceFailureDescription = prometheus.NewDesc("mist_service_failure",
 	"1 while the issuer or a push gateway fails this lighthouse's check, and otherwise absent.", []string{"kind", "address", "cause"}, nil)
@@ -23,11 +29,13 @@ type serviceMonitor struct {
 func (r *Router) listServices(loaded *bundle.Bundle) (endpoints []reachability.Endpoint) {
 	source := loaded.Config.SourceAddress
 	if issuer := loaded.View.Issuer; issuer != nil {
-		endpoints = append(endpoints, reachability.NewServiceEndpoint(reachability.KindIssuer, source, issuer.Address, issuer.ChannelKey, r.wallClock.ReadTime))
+		contents, _ := os.ReadFile(filepath.Join(loaded.Config.BundleDirectory, issuerCheckpointFile)) // Most lighthouses have none.
+		checkpoint := enrollment.ParseCheckpointFile(contents, issuer.ChannelKey)
+		endpoints = append(endpoints, reachability.NewServiceEndpoint(reachability.KindIssuer, source, issuer.Address, issuer.ChannelKey, r.wallClock.ReadTime, checkpoint))
 	}
 	if push := loaded.View.Push; push != nil {
 		for _, gateway := range push.Gateways {
-			endpoints = append(endpoints, reachability.NewServiceEndpoint(reachability.KindPushGateway, source, gateway, push.RequestKey, r.wallClock.ReadTime))
+			endpoints = append(endpoints, reachability.NewServiceEndpoint(reachability.KindPushGateway, source, gateway, push.RequestKey, r.wallClock.ReadTime, enrollment.Checkpoint{}))
 		}
 	}
 	return endpoints

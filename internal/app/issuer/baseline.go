@@ -30,7 +30,10 @@ func (t *transaction) convertFromFormat2() error {
 		hash.Write(invitation)
 	}
 	err := t.metadata.Put(baselineKey, hash.Sum(nil))
-	for _, unusedKey := range []string{"history", "unconfirmed cancellation", "invitation channels", "established quorum", "starting set"} {
+	if t.metadata.Get(historyKey) == nil {
+		err = errors.Join(err, t.putNumbers(historyKey, 1)) // The file precedes every checkpoint.
+	}
+	for _, unusedKey := range []string{"unconfirmed cancellation", "invitation channels", "established quorum", "starting set"} {
 		err = errors.Join(err, t.metadata.Delete([]byte(unusedKey)))
 	}
 	return err

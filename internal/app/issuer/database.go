@@ -124,7 +124,7 @@ func (d Database) Recover(isNewest bool, now time.Time) (deletedCount int, err e
 				return errors.Join(err, t.metadata.Delete(markerKey))
 			}
 			deletedCount = t.invitations.Stats().KeyN
-			return errors.Join(t.metadata.Delete(outdatedKey), t.metadata.Delete(baselineKey), t.metadata.Delete(markerKey),
+			return errors.Join(t.metadata.Delete(outdatedKey), t.metadata.Delete(baselineKey), t.metadata.Delete(historyKey), t.metadata.Delete(markerKey),
 				t.metadata.Put(recoveryDateKey, []byte(now.UTC().Format(time.DateOnly))), underlying.DeleteBucket(invitationsBucket))
 		}); err != nil {
 			return err

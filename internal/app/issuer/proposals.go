@@ -66,8 +66,8 @@ func (p *proposals) removeExpired(now time.Time) {
 }
 
 // listRows returns the rows for the leader that serves slots.
-func (p *proposals) listRows(slots *enrollment.SlotSet) (rows []enrollment.CodeRow) {
-	if p.baseline != nil && slots.Contains(p.baseline.slot) {
+func (p *proposals) listRows(slots *enrollment.SlotSet, includesBaseline bool) (rows []enrollment.CodeRow) {
+	if includesBaseline && p.baseline != nil && slots.Contains(p.baseline.slot) {
 		rows = append(rows, p.baseline.row)
 	}
 	for _, cancellation := range p.cancellations {

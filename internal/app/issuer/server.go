@@ -1,6 +1,7 @@
 package issuer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -28,11 +29,12 @@ type Server struct {
 	// IgnoresRequests makes the server only commit cancellations. It must not change after the start of Serve.
 	IgnoresRequests bool
 
-	issuer    *Issuer
-	logger    *slog.Logger
-	readClock func() time.Time
-	clocks    clockCheck
-	storage   storageHealth
+	issuer      *Issuer
+	logger      *slog.Logger
+	readClock   func() time.Time
+	clocks      clockCheck
+	storage     storageHealth
+	checkpoints checkpointCheck
 	// lacksLeader is set once some slot has had no polling leader for timing.IssuerCoverageTimeout.
 	lacksLeader atomic.Bool
 
@@ -40,8 +42,8 @@ type Server struct {
 	socket    net.PacketConn
 	leaders   leaderTable
 	proposals proposals
-	// coverageTime is when every slot last had a polling leader.
-	coverageTime time.Time
+	// coverageTime is when every slot last had a polling leader. coverageStartTime is since when that holds, or zero.
+	coverageTime, coverageStartTime time.Time
 	// transactionID is that of the latest transaction of this server, or zero.
 	transactionID int
 }
@@ -111,7 +113,7 @@ func (s *Server) Serve(ctx context.Context, socket net.PacketConn) error {
 		case <-ticker.C:
 			s.proposals.removeExpired(s.readClock())
 			s.checkCoverage(s.readClock())
-			err = s.accessStorage(s.refreshStorage)
+			err = errors.Join(s.accessStorage(s.refreshStorage), s.recordRefutation())
 		}
 		if errors.Is(err, ErrOutdatedDatabase) || errors.Is(err, errDamagedDatabase) {
 			return errors.Join(err, socket.Close(), reader.Wait())
@@ -122,7 +124,9 @@ func (s *Server) Serve(ctx context.Context, socket net.PacketConn) error {
 func (s *Server) checkCoverage(now time.Time) {
 	s.leaders.removeExpired(now)
 	if s.leaders.coversAllSlots() {
-		s.coverageTime = now
+		s.coverageTime, s.coverageStartTime = now, cmp.Or(s.coverageStartTime, now)
+	} else {
+		s.coverageStartTime = time.Time{}
 	}
 	lacksLeader := now.Sub(s.coverageTime) >= timing.IssuerCoverageTimeout
 	switch wasLacking := s.lacksLeader.Swap(lacksLeader); {
@@ -170,7 +174,7 @@ func (s *Server) handleEvents(events []event) error {
 		switch {
 		case e.message.Slots != nil:
 			s.leaders.recordPoll(s.readClock(), e.source, e.message.Slots)
-			s.sendRows(e.source, s.proposals.listRows(e.message.Slots))
+			s.sendRows(e.source, s.proposals.listRows(e.message.Slots, s.mayProposeBaseline(s.readClock())))
 		case e.request == nil:
 		case s.proposals.baseline != nil && !e.request.request.IsRenewal:
 			s.Requests.WithLabelValues("starting").Inc()
@@ -307,6 +311,7 @@ func (s *Server) runTransaction(operation func(*transaction) error) error {
 			cancellations = s.issuer.readCancellations(t, now)
 		}
 		check, baseline, transactionID = t.readExpiryCheck(), s.issuer.readBaseline(t, now), t.id
+		s.checkpoints.history.Store(new(decodeNumbers(t.metadata.Get(historyKey))))
 		return s.clocks.storeConfirmedTime(t)
 	}); err != nil {
 		return err

@@ -83,6 +83,8 @@ type testServer struct {
 	elapsed    atomic.Int64
 	cancel     context.CancelFunc
 	result     chan error
+	// checkpoint is that of sendPing.
+	checkpoint enrollment.Checkpoint
 }
 
 func startServer(t *testing.T, i *Issuer, groups ...*testGroup) *testServer {
@@ -95,7 +97,7 @@ func startServer(t *testing.T, i *Issuer, groups ...*testGroup) *testServer {
 	server.readClock = func() time.Time { return testTime.Add(time.Duration(s.elapsed.Load())) }
 	ctx, cancel := context.WithCancel(t.Context())
 	s.cancel, s.requests = cancel, server.Requests
-	responder := reachability.AnswerIssuerPings(socket, i.keys.Channel, time.Now, server.HandlePing)
+	responder := reachability.AnswerIssuerPings(socket, i.keys.Channel, time.Now, server.HandlePing, server.HandleCheckpoint)
 	go func() {
 		s.result <- server.Serve(ctx, responder)
 		cancel()
@@ -135,7 +137,7 @@ func (s *testServer) stopServer() {
 
 func (s *testServer) sendPing() []reachability.Failure {
 	return reachability.ListFailures(s.t.Context(), []reachability.Endpoint{reachability.NewServiceEndpoint(reachability.KindIssuer, netip.Addr{},
-		netip.MustParseAddrPort(s.connection.RemoteAddr().String()), s.issuer.keys.Channel, time.Now)})
+		netip.MustParseAddrPort(s.connection.RemoteAddr().String()), s.issuer.keys.Channel, time.Now, s.checkpoint)})
 }
 
 // sendRedemption returns when the server has counted the request.
@@ -321,7 +323,19 @@ func markAsFormat2(t *testing.T, d Database) {
 	}))
 }
 
+// advanceClock makes the server's clock run 10 times as fast as real time, until the result is called.
+func (s *testServer) advanceClock() (stopClock func()) {
+	ctx, cancel := context.WithCancel(s.t.Context())
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(testPollInterval) {
+			s.elapsed.Add(int64(10 * testPollInterval))
+		}
+	}()
+	return cancel
+}
+
 func (s *testServer) waitForBaseline() {
+	defer s.advanceClock()()
 	require.Eventually(s.t, func() (isCommitted bool) {
 		return s.issuer.database.runTransaction(func(t *transaction) error {
 			isCommitted = t.metadata.Get(baselineKey) == nil
@@ -351,6 +365,7 @@ func TestSnapshotFromBeforeTheConversionAcceptsNoCodeThatWasSpentBeforeIt(t *tes
 	s := startServer(t, i)
 	s.sendRedemption(spent, bob)
 	s.startLeader(t.Context(), group)
+	defer s.advanceClock()()
 	require.ErrorIs(t, <-s.result, errRefutedDatabase)
 	_, isAnswered := s.readReply(testPollInterval)
 	require.False(t, isAnswered)

@@ -17,6 +17,7 @@ import (
 const pingMarker = 0x80
 
 const (
+	checkpointOptionType   = codec.OptionBit | 0x12
 	storageErrorOptionType = codec.OptionBit | 0x15
 	noQuorumOptionType     = codec.OptionBit | 0x16
 	pushFailureOptionType  = codec.OptionBit | 0x17
@@ -31,6 +32,8 @@ type ping struct {
 	faults enrollment.IssuerFaults
 	// hasPushFailure is optional, and false except in a reply of a push gateway. It names no service, which could name a member's country.
 	hasPushFailure bool
+	// checkpoint is optional, and zero except in a request to the issuer.
+	checkpoint enrollment.Checkpoint
 }
 
 func (p *ping) transcode(c *codec.Codec) {
@@ -40,6 +43,9 @@ func (p *ping) transcode(c *codec.Codec) {
 
 func (p *ping) sealDatagram(key *crypt.LayerKey, direction crypt.Direction) []byte {
 	var options []byte
+	if p.checkpoint != (enrollment.Checkpoint{}) {
+		options = codec.AppendOption(options, checkpointOptionType, p.checkpoint[:])
+	}
 	if p.faults.HasStorageError {
 		options = codec.AppendOption(options, storageErrorOptionType, nil)
 	}
@@ -59,6 +65,9 @@ func (p *ping) openDatagram(datagram []byte, key *crypt.LayerKey, direction cryp
 	plaintext, isAuthentic := key.Open(nil, direction, datagram[1:])
 	p.faults = enrollment.IssuerFaults{HasStorageError: codec.HasOption(plaintext, storageErrorOptionType), LacksLeader: codec.HasOption(plaintext, noQuorumOptionType)}
 	p.hasPushFailure = codec.HasOption(plaintext, pushFailureOptionType)
+	if value, _ := codec.FindOption(plaintext, checkpointOptionType); len(value) == len(p.checkpoint) {
+		p.checkpoint = enrollment.Checkpoint(value)
+	}
 	return isAuthentic && codec.Parse(codec.SkipOptions(plaintext), p.transcode)
 }
 
@@ -66,10 +75,10 @@ func derivePingKey(channelKey crypt.LayerKey) *crypt.LayerKey {
 	return new(channelKey.Derive("service ping", nil))
 }
 
-// NewServiceEndpoint checks that the issuer or a push gateway runs, has channelKey, and agrees with readClock.
-func NewServiceEndpoint(kind string, source netip.Addr, address netip.AddrPort, channelKey crypt.LayerKey, readClock func() time.Time) Endpoint {
+// NewServiceEndpoint checks that the issuer or a push gateway runs, has channelKey, and agrees with readClock. It presents checkpoint unless that is zero.
+func NewServiceEndpoint(kind string, source netip.Addr, address netip.AddrPort, channelKey crypt.LayerKey, readClock func() time.Time, checkpoint enrollment.Checkpoint) Endpoint {
 	return Endpoint{kind, address.String(), func(ctx context.Context) (cause, detail string) {
-		request, reply, key := ping{nonce: crypt.NewRandom().Uint64(), unixTime: readClock().Unix()}, ping{}, derivePingKey(channelKey)
+		request, reply, key := ping{nonce: crypt.NewRandom().Uint64(), unixTime: readClock().Unix(), checkpoint: checkpoint}, ping{}, derivePingKey(channelKey)
 		if exchangeDatagrams(ctx, source, address, request.sealDatagram(key, crypt.Uplink), func(datagram []byte) bool {
 			return reply.openDatagram(datagram, key, crypt.Downlink) && reply.nonce == request.nonce
 		}) != nil {
@@ -97,17 +106,22 @@ type pingResponder struct {
 	key       *crypt.LayerKey
 	readClock func() time.Time
 	// getFaults returns a reply that has only its optional fields.
-	getFaults func(lighthouseTime time.Time) ping
+	getFaults func(request *ping) ping
 }
 
 // AnswerPings returns a push gateway's socket with a ReadFrom that answers the checks of lighthouses, and returns all other datagrams.
 func AnswerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time, hasPushFailure func(now time.Time) bool) net.PacketConn {
-	return &pingResponder{socket, derivePingKey(channelKey), readClock, func(time.Time) ping { return ping{hasPushFailure: hasPushFailure(readClock())} }}
+	return &pingResponder{socket, derivePingKey(channelKey), readClock, func(*ping) ping { return ping{hasPushFailure: hasPushFailure(readClock())} }}
 }
 
-// AnswerIssuerPings is AnswerPings for the issuer. handlePing maps the time of each ping to the faults in its reply.
-func AnswerIssuerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time, handlePing func(lighthouseTime time.Time) enrollment.IssuerFaults) net.PacketConn {
-	return &pingResponder{socket, derivePingKey(channelKey), readClock, func(lighthouseTime time.Time) ping { return ping{faults: handlePing(lighthouseTime)} }}
+// AnswerIssuerPings is AnswerPings for the issuer. handlePing maps the time of each ping to the faults in its reply, and handleCheckpoint takes its checkpoint.
+func AnswerIssuerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time,
+	handlePing func(lighthouseTime time.Time) enrollment.IssuerFaults, handleCheckpoint func(enrollment.Checkpoint),
+) net.PacketConn {
+	return &pingResponder{socket, derivePingKey(channelKey), readClock, func(request *ping) ping {
+		handleCheckpoint(request.checkpoint)
+		return ping{faults: handlePing(time.Unix(request.unixTime, 0))}
+	}}
 }
 
 func (r *pingResponder) ReadFrom(buffer []byte) (int, net.Addr, error) {
@@ -117,7 +131,7 @@ func (r *pingResponder) ReadFrom(buffer []byte) (int, net.Addr, error) {
 		if err != nil || !request.openDatagram(buffer[:size], r.key, crypt.Uplink) {
 			return size, source, err
 		}
-		reply := r.getFaults(time.Unix(request.unixTime, 0))
+		reply := r.getFaults(&request)
 		reply.nonce, reply.unixTime = request.nonce, r.readClock().Unix()
 		_, _ = r.WriteTo(reply.sealDatagram(r.key, crypt.Downlink), source) // The lighthouse retransmits.
 	}

@@ -27,7 +27,7 @@ func TestServiceCheckNamesAWrongKeyAndAWrongClock(t *testing.T) {
 				_, _, err = responder.ReadFrom(make([]byte, 100))
 			}
 		}()
-		return NewServiceEndpoint(KindIssuer, netip.Addr{}, netip.MustParseAddrPort(socket.LocalAddr().String()), crypt.LayerKey{1}, time.Now)
+		return NewServiceEndpoint(KindIssuer, netip.Addr{}, netip.MustParseAddrPort(socket.LocalAddr().String()), crypt.LayerKey{1}, time.Now, [32]byte{})
 	}
 	failures := ListFailures(t.Context(), []Endpoint{
 		startService(crypt.LayerKey{1}, 0, false), startService(crypt.LayerKey{2}, 0, false), startService(crypt.LayerKey{1}, -10*time.Hour, false),

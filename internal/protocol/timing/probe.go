@@ -19,6 +19,8 @@ const (
 	EndpointCheckRetryInterval = 500 * time.Millisecond
 	// ServiceCheckInterval is the pause between a lighthouse's checks.
 	ServiceCheckInterval = 3 * time.Second
+	// MaxServiceCheckPeriod separates two pings of a running lighthouse, also while another service does not answer.
+	MaxServiceCheckPeriod = ServiceCheckInterval + (EndpointCheckAttemptCount+2)*EndpointCheckRetryInterval
 	// MaxServiceClockSkew reports a service's clock before a push gateway would drop requests as expired.
 	MaxServiceClockSkew = PushRequestLifetime / 2
 )

@@ -22,13 +22,16 @@ type Keys struct {
 	Exchange *crypt.PrivateKey
 	Channel  crypt.LayerKey
 
-	rowKey crypt.Key
+	rowKey, checkpointKey crypt.Key
 }
 
 // DeriveKeys returns the keys of seed. channelGeneration changes only Channel.
 func DeriveKeys(seed crypt.Key, channelGeneration uint32) *Keys {
 	signing, channel := seed.Derive("issuer signing key", nil), seed.DeriveGeneration("issuer channel key", channelGeneration)
-	return &Keys{ed25519.NewKeyFromSeed(signing[:]), crypt.NewPrivateKey(seed.Derive("issuer exchange key", nil)), channel, seed.Derive("issuer code row key", nil)}
+	return &Keys{
+		ed25519.NewKeyFromSeed(signing[:]), crypt.NewPrivateKey(seed.Derive("issuer exchange key", nil)), channel,
+		seed.Derive("issuer code row key", nil), seed.Derive("issuer checkpoint key", nil),
+	}
 }
 
 // IssuerFaults holds the reasons for which a running issuer does not answer requests.
