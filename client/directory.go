@@ -221,9 +221,9 @@ func (p *Phone) adoptBootstrap(now clock.Time, signed []byte, earlierFiles []*to
 	if err != nil || reflect.DeepEqual(bootstrap, p.store.bootstrap) && reflect.DeepEqual(earlierFiles, p.store.earlierFiles) {
 		return // Another network's file takes effect at the next Start.
 	}
-	wasComplete := p.store.isComplete()
+	wasComplete, hadCoreKeys := p.store.isComplete(), len(p.store.directory.Spines) > 0
 	p.store.setBootstrap(bootstrap, earlierFiles)
-	isRevoked := wasComplete && !p.store.isComplete()
+	isRevoked := wasComplete && !p.store.isComplete() || hadCoreKeys && len(p.store.directory.Spines) == 0
 	if isRevoked {
 		p.leaveRevokedRouters(now)
 	}

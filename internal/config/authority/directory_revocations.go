@@ -16,12 +16,13 @@ func (a *Authority) assignDirectoryRevocations(network *topologyfile.Network, sp
 	// An earlier release has recorded none, so any of its directories may have followed a revocation.
 	isRecorded := revocations.OldestVersion != 0
 	revocations.OldestVersion = cmp.Or(revocations.OldestVersion, previous.DirectoryVersion, previous.Version, 1)
-	oldestPortalVersion := revocations.GetOldestPortalVersion()
+	oldestPortalVersion, oldestRegionalVersion := revocations.GetOldestPortalVersion(), revocations.GetOldestRegionalVersion()
 	if !isRecorded && len(previous.RevokedRouters) == 0 {
 		oldestPortalVersion = 1
 	}
 	// mayOmitPortal is set if an older directory may list a portal that phones must avoid, and that revocations does not name.
 	concernsAll, mayOmitPortal := revokesIssuerKey(previous, network), retiresAuthorityKey(previous, network)
+	concernsCore := false
 	revokeHome := func(home topology.Home) {
 		revocations = revocations.Merge(topology.Revocations{Homes: []topology.HomeRevocation{{Home: home, Version: network.Version}}})
 	}
@@ -33,7 +34,7 @@ func (a *Authority) assignDirectoryRevocations(network *topologyfile.Network, sp
 		case home.IsRegional():
 			revokeHome(home)
 		default:
-			concernsAll = true
+			concernsCore = true
 		}
 	}
 	for _, digest := range network.RevokedRouters[len(previous.RevokedRouters):] {
@@ -70,8 +71,11 @@ func (a *Authority) assignDirectoryRevocations(network *topologyfile.Network, sp
 		mayOmitPortal, revocations.Portals = true, revocations.Portals[len(revocations.Portals)-maxRevokedPortalCount/2:]
 	}
 	if concernsAll || mayOmitPortal {
+		revocations.OldestVersion, oldestRegionalVersion = network.Version, network.Version
+	} else if concernsCore {
 		revocations.OldestVersion = network.Version
 	}
+	revocations.SetOldestRegionalVersion(oldestRegionalVersion)
 	if mayOmitPortal {
 		oldestPortalVersion = network.Version
 	}

@@ -11,7 +11,13 @@ import (
 )
 
 func isBootstrap(directory *topology.Directory) bool {
-	return len(directory.Spines) == 0 || len(directory.Slots) != topology.SlotCount
+	return len(directory.Spines) == 0 && len(directory.Homes) == 0 || len(directory.Slots) != topology.SlotCount
+}
+
+// lacksRequestKeys reports whether the phone must wait for another directory before it sends a request in its region. After a revocation
+// in the core, a regional member keeps only the keys of the regional homes.
+func (p *Phone) lacksRequestKeys() bool {
+	return isBootstrap(p.directory) || len(p.directory.Spines) == 0 && len(p.visit.getRegionalSpines()) == 0
 }
 
 func getRegion(directory *topology.Directory, id topology.GroupID) topology.Region {

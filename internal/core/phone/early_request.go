@@ -48,7 +48,8 @@ func (v *portalConnections) maySendEarlyRequest(now clock.Time) bool {
 	g, first, second := &v.phone.registration, &v.attachments[0], &v.attachments[1]
 	return g.needsFirstPacket() && first.isDelayed() && second.isDelayed() && now >= max(first.timer, second.timer) &&
 		v.isClockInSync && v.phone.host.config.ReadWallClock != nil && !v.estimate.isSlowerThan(timing.SlowRoundTrip) &&
-		!g.login.takeover && g.getTokenUpload() == nil && !isBootstrap(v.phone.host.config.Directory)
+		!g.login.takeover && g.getTokenUpload() == nil && !isBootstrap(v.phone.host.config.Directory) &&
+		len(v.phone.host.config.Directory.Spines) > 0
 }
 
 // startEarlyRequest starts both handshakes, and a request that names them.

@@ -182,7 +182,7 @@ func (g *registration) getRequestTimer() clock.Time {
 		return clock.Never // The initiations repeat it.
 	case g.request != nil:
 		return g.request.timer
-	case g.phone.visit.getEstablished() == 0 || isBootstrap(g.phone.directory):
+	case g.phone.visit.getEstablished() == 0 || g.phone.lacksRequestKeys():
 		return clock.Never
 	case g.state == StateLoggingIn && !g.expectsCalls() && g.phone.visit.getEstablished() != bothAttachments:
 		return max(g.requestTimer, g.login.deferralEnd)

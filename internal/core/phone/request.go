@@ -324,9 +324,13 @@ func (g *registration) changeSpineGroup(now clock.Time) {
 	}
 }
 
-// selectOtherSpineGroup draws one of the groups that the region reaches, and not the present one if it can.
+// selectOtherSpineGroup draws one of the groups that the region reaches, and not the present one if it can. If the directory has none,
+// it returns the zero key, to which encapsulation fails.
 func (g *registration) selectOtherSpineGroup() topology.GroupKey {
 	spines := slices.DeleteFunc(slices.Clone(g.phone.visit.getPreferredSpines()), func(spine topology.GroupKey) bool { return g.phone.visit.shouldAvoidSpineGroup(spine.ID) })
+	if len(spines) == 0 {
+		return topology.GroupKey{}
+	}
 	if len(spines) > 1 {
 		spines = slices.DeleteFunc(spines, func(spine topology.GroupKey) bool { return spine.ID == g.spineGroup })
 	}

@@ -17,7 +17,7 @@ func FuzzProfileCache(f *testing.F) {
 	}
 	cache, err := signer.SignDirectory(directory, nil)
 	require.NoError(f, err)
-	f.Add(cache.EncodeForProfile(bootstrap, Fallback{1, 2, Revocations{1, []HomeRevocation{{Home: 1, Version: 2}}, []PortalKeyDigest{{1}}, 1}, 0}))
+	f.Add(cache.EncodeForProfile(bootstrap, Fallback{1, 2, Revocations{1, []HomeRevocation{{Home: 1, Version: 2}}, []PortalKeyDigest{{1}}, 1, 1}, 0}))
 	f.Add(cache.GetSigned())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		isForeign := IsForeignCache(encoded, bootstrap, bootstrap.Authorities)

@@ -9,7 +9,7 @@ import (
 // Revocations tells a phone which parts of earlier directories and bootstrap files it must no longer use. A routine replacement of keys
 // is no revocation. See journal/older-directories.md.
 type Revocations struct {
-	// OldestVersion is that of the last revocation that concerns all members. It is zero in a document of release 8bd45e4d or earlier,
+	// OldestVersion is that of the last revocation that concerns all members, or their keys of the core. It is zero in a document of release 8bd45e4d or earlier,
 	// which says nothing about revocations.
 	OldestVersion uint64 `cbor:"1,keyasint,omitempty"`
 	// Homes holds the later revocations that concern only one home, by ascending home.
@@ -18,6 +18,21 @@ type Revocations struct {
 	Portals []PortalKeyDigest `cbor:"3,keyasint,omitempty" json:",omitempty"`
 	// OldestPortalVersion is zero, or the result of GetOldestPortalVersion if that is below OldestVersion.
 	OldestPortalVersion uint64 `cbor:"4,keyasint,omitempty" json:",omitempty"`
+	// OldestRegionalVersion is zero, or the result of GetOldestRegionalVersion if that is below OldestVersion.
+	OldestRegionalVersion uint64 `cbor:"5,keyasint,omitempty" json:",omitempty"`
+}
+
+// GetOldestRegionalVersion returns that of the oldest directory after which OldestVersion has risen only for global spines and lighthouses.
+func (r Revocations) GetOldestRegionalVersion() uint64 {
+	return min(cmp.Or(r.OldestRegionalVersion, r.OldestVersion), r.OldestVersion)
+}
+
+// SetOldestRegionalVersion must follow a change of OldestVersion that concerns only global spines and lighthouses.
+func (r *Revocations) SetOldestRegionalVersion(version uint64) {
+	r.OldestRegionalVersion = 0
+	if version < r.OldestVersion {
+		r.OldestRegionalVersion = version
+	}
 }
 
 // GetOldestPortalVersion returns that of the oldest directory whose revoked portals are all in Portals.
@@ -63,6 +78,9 @@ func (b *Bootstrap) ApplyRecovery(recovery Recovery) {
 
 // GetOldestVersion returns that of the oldest directory which no revocation has ended for a member of home.
 func (r Revocations) GetOldestVersion(home Home) uint64 {
+	if home.IsRegional() {
+		return max(r.GetOldestRegionalVersion(), r.getHomeVersion(home))
+	}
 	return max(r.OldestVersion, r.getHomeVersion(home))
 }
 
@@ -77,6 +95,7 @@ func (r Revocations) getHomeVersion(home Home) uint64 {
 func (r Revocations) Merge(other Revocations) Revocations {
 	merged, versions := Revocations{OldestVersion: max(r.OldestVersion, other.OldestVersion)}, map[Home]uint64{}
 	merged.SetOldestPortalVersion(max(r.GetOldestPortalVersion(), other.GetOldestPortalVersion()))
+	merged.SetOldestRegionalVersion(max(r.GetOldestRegionalVersion(), other.GetOldestRegionalVersion()))
 	for _, revocation := range slices.Concat(r.Homes, other.Homes) {
 		versions[revocation.Home] = max(versions[revocation.Home], revocation.Version)
 	}
@@ -96,8 +115,12 @@ func (d *Directory) ListRevocations() Revocations {
 	return d.Revocations.Merge(Revocations{Portals: d.RevokedPortals})
 }
 
-// ApplyRevocations removes the revoked portals, and the regional homes whose keys in this version are revoked. It changes no slice of d in place.
+// ApplyRevocations removes the revoked portals, the regional homes whose keys in this version are revoked, and the keys of the core if any is.
+// It changes no slice of d in place.
 func (d *Directory) ApplyRevocations(revocations Revocations) {
+	if d.Version < revocations.OldestVersion {
+		d.Spines, d.Lighthouses = nil, nil
+	}
 	d.RevokedPortals, d.Regions = revocations.Merge(Revocations{Portals: d.RevokedPortals}).Portals, revocations.FilterPortals(d.Regions)
 	d.Homes = slices.DeleteFunc(slices.Clone(d.Homes), func(home HomeDirectory) bool { return revocations.getHomeVersion(home.ID) > d.Version })
 }
