@@ -63,4 +63,6 @@ The remainder is waiting for packets or timers. The disks were not measured. All
 - **With a site down, a group has two members, and each commit waits for the slower one.** A sleeping caller needs about 1.5 s to reach an awake callee then, so one stall is too much. That is most of the others' 0.2% in runs 3, 4 and 6.
 - **The machines are too noisy for a target of 99.9%.** In runs 1 and 5 one simulator stalled for 7 to 8 s, and its calls count as misses.
 - **Run 8 did not recover from the cut.** The relays refused 1 to 8% of the crossing calls in each of the last four windows. It is the only run with [the last fixes](bugs/delays-after-a-repair.md), which send hang-ups at the repair and
-  [end the pacing of logins](bugs/jitter-starved-logins-after-a-cut.md) after 32 s, but it also had the most steal. Alternate `country-cut-share.toml` with 4ced6a18 to tell which it was.
+  [end the pacing of logins](bugs/jitter-starved-logins-after-a-cut.md) after 32 s, but it also had the most steal.
+  Three alternating runs of `country-cut-share.toml` point to the steal. 4ced6a18 recovered in 1, 1 and 1 s, and 06b163c6 in 38, 1 and 1 s. In that first run its CPUs waited 2,702 s for the host's, and under 22 s in all the others.
+  Within the home they had 99.92, 99.93 and 99.96%, against 1.61, 99.96 and 99.94%. So a machine that lacks a third of the CPU time for all routers and phones together still fails almost every call.

@@ -19,4 +19,4 @@
 - **Cost.** Logins get only what the calls leave. Where that is too little, they pass their 60 s, as in three of the five cases. Before, two did, and the calls failed as well.
 - **Wrong guess.** I suspected that links took the limiter's own queue for another flow's. The trace showed that only after the overflow.
 - **Not fixed.** Calls that alone creep past the capacity still overflow the uplink, because they count as a steady load.
-- **Tests.** `TestLoginsKeepOnlyTheirLeastShareBehindALongQueue`.
+- **Tests.** `TestLoginsWaitBehindALongQueueThatTheirRefusalDrains`, since [the next fix](logins-misjudge-an-uplinks-queue.md).

@@ -26,7 +26,7 @@ func TestTimerErasesEveryTraceOfARequest(t *testing.T) {
 	loginBacklog.Record(requestTime, wire.FlagLoginBacklog)
 	yield.Update(requestTime, true)
 	newUplink := func() *UplinkGate {
-		return &UplinkGate{backlogLimiter: *NewLimiter(timing.UplinkAdmissionTarget), queueLimiter: *NewLimiter(timing.UplinkAdmissionTarget)}
+		return &UplinkGate{uplinkState: uplinkState{backlogLimiter: *NewLimiter(timing.UplinkAdmissionTarget), queueLimiter: *NewLimiter(timing.UplinkAdmissionTarget)}}
 	}
 	uplink := newUplink()
 	uplink.getBacklog = func() time.Duration { return 0 }

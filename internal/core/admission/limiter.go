@@ -169,14 +169,7 @@ func (l *Limiter) IsLimiting() bool { return l.rate > 0 }
 
 // Admit decides on one request. delay is the current queueing delay of the resources that it needs.
 func (l *Limiter) Admit(now clock.Time, delay time.Duration, request Request) bool {
-	if now.Sub(l.interval.start) >= timing.AdmissionInterval || l.interval.sampleCount == 0 {
-		l.adjustRate(now, delay)
-		l.decisions = [2][decisionCount]decision{1: l.decisions[0]}
-		l.interval = interval{start: now, minDelay: delay}
-	}
-	l.interval.minDelay = min(l.interval.minDelay, delay)
-	l.interval.delaySum += delay
-	l.interval.sampleCount++
+	l.addSample(now, delay)
 	if l.IsLimiting() && !l.decide(now, request) {
 		l.interval.refused, l.refusalTime = true, now
 		return false
@@ -189,6 +182,17 @@ func (l *Limiter) Admit(now clock.Time, delay time.Duration, request Request) bo
 		l.usage.sources[request.Source] = sourceUsage{} // At a portal, Source is a hash of the phone's address.
 	}
 	return true
+}
+
+func (l *Limiter) addSample(now clock.Time, delay time.Duration) {
+	if now.Sub(l.interval.start) >= timing.AdmissionInterval || l.interval.sampleCount == 0 {
+		l.adjustRate(now, delay)
+		l.decisions = [2][decisionCount]decision{1: l.decisions[0]}
+		l.interval = interval{start: now, minDelay: delay}
+	}
+	l.interval.minDelay = min(l.interval.minDelay, delay)
+	l.interval.delaySum += delay
+	l.interval.sampleCount++
 }
 
 // NewRefusal returns the reply to a refused request. A new call ends as busy, and so joins no queue.

@@ -21,15 +21,18 @@ const uplinkOverbooking = 2.5
 // minLoginShare of the new work is what logins keep of a full uplink before they have waited.
 const minLoginShare = 0.05
 
-// maxLoginQueueDelay is the queue in the network beyond which logins keep only minLoginShare. It is below timing.AdmissionTolerance, from
-// which a lasting queue counts as another flow's.
+// maxLoginQueueDelay is the queue in the network beyond which logins wait, or keep only minLoginShare while calls are refused too.
+// It is below timing.AdmissionTolerance, from which a lasting queue counts as another flow's.
 const maxLoginQueueDelay = 2 * timing.UplinkAdmissionTarget
+
+// jitterDelayFactor times a path's jitter exceeds its delay without any queue.
+const jitterDelayFactor = 3
 
 // UplinkGate admits the work that a router sends across its region's uplink.
 //
 // A link has no backlog until its path has overflowed for seconds, in which admitted calls would lose their frames. New work therefore
 // also yields to the queue in the network. That queue may be another flow's, so it refuses no call within a callBaseline, and
-// neither calls nor the logins within their share if refusals do not drain it. See journal/full-uplink.md.
+// neither calls nor logins if refusals do not drain it. See journal/full-uplink.md.
 //
 // A login has a minute and a call 2 s, so the logins' share grows with their wait.
 type UplinkGate struct {
@@ -41,23 +44,27 @@ type UplinkGate struct {
 	getBacklog func() time.Duration
 	// samples is all zeros between the calls of GetQueueDelay.
 	samples []time.Duration
+	uplinkState
+}
 
+// uplinkState is what the requests have changed in an UplinkGate.
+type uplinkState struct {
 	backlogLimiter, queueLimiter Limiter
 	baseline                     callBaseline
+	foreignQueue                 foreignQueue
 }
 
 func newUplinkGate(network node.Network, neighbors []topology.RouterID, isUsed func(node.Peer) bool, getBacklog func() time.Duration) *UplinkGate {
 	return &UplinkGate{
 		network: network, neighbors: neighbors, isUsed: isUsed, getBacklog: getBacklog, samples: make([]time.Duration, len(neighbors)),
-		backlogLimiter: *newUplinkLimiter(), queueLimiter: *newUplinkLimiter(),
+		uplinkState: uplinkState{backlogLimiter: *newUplinkLimiter(), queueLimiter: *newUplinkLimiter()},
 	}
 }
 
 // InheritLimit continues the limits of previous, which may be nil, and returns g.
 func (g *UplinkGate) InheritLimit(previous *UplinkGate) *UplinkGate {
 	if previous != nil {
-		g.backlogLimiter, g.queueLimiter, g.baseline = previous.backlogLimiter, previous.queueLimiter, previous.baseline
-		previous.backlogLimiter, previous.queueLimiter, previous.baseline = Limiter{}, Limiter{}, callBaseline{} // No timer would erase them.
+		g.uplinkState, previous.uplinkState = previous.uplinkState, uplinkState{} // No timer would erase that of previous.
 	}
 	return g
 }
@@ -129,11 +136,18 @@ func (g *UplinkGate) getLoginUrgency(now clock.Time) float64 {
 }
 
 func (g *UplinkGate) admitByQueue(now clock.Time, request Request) bool {
-	delay := g.GetQueueDelay()
 	g.baseline.update(now)
+	areCallsAdmitted := g.baseline.refusalTime == 0 && g.getBacklog() <= timing.UplinkAdmissionTarget
+	maxDelay := max(maxLoginQueueDelay, jitterDelayFactor*g.GetJitter())
+	delay := g.foreignQueue.subtract(now, g.GetQueueDelay(), maxDelay, areCallsAdmitted)
 	// The calls of the baseline make no room, so a larger share would only overflow the queue.
 	if delay > maxLoginQueueDelay && !g.hasStandingQueue() {
 		request.BackgroundShare = minLoginShare
+		// The limiter's rate falls too slowly, and its floor may exceed the gate's whole load.
+		if request.Priority == wire.PriorityBackground && areCallsAdmitted && delay > maxDelay {
+			g.queueLimiter.addSample(now, delay)
+			return false
+		}
 	}
 	switch {
 	case g.queueLimiter.Admit(now, delay, request):
@@ -150,7 +164,7 @@ func (g *UplinkGate) admitByQueue(now clock.Time, request Request) bool {
 
 // Advance erases the gate if it is idle, and returns when to call it again.
 func (g *UplinkGate) Advance(now clock.Time) clock.Time {
-	return min(g.backlogLimiter.Advance(now), g.queueLimiter.Advance(now), g.baseline.advance(now))
+	return min(g.backlogLimiter.Advance(now), g.queueLimiter.Advance(now), g.baseline.advance(now), g.foreignQueue.advance(now))
 }
 
 // UplinkGates holds a relay's gate for each spine group.

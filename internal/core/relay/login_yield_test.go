@@ -81,15 +81,17 @@ func TestLoginsWithinTheirShareYieldToCallsAtThePeakOfAStorm(t *testing.T) {
 }
 
 // A region's storm is divided among all pairs of a relay and a spine group, so one gate may get few logins.
-func TestLoginsKeepOnlyTheirLeastShareBehindALongQueue(t *testing.T) {
+func TestLoginsWaitBehindALongQueueThatTheirRefusalDrains(t *testing.T) {
 	for name, callInterval := range map[string]time.Duration{"busy gate": 40 * time.Millisecond, "one of many gates": 200 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			u := &bufferedUplink{uplinkLoad: newUplinkLoad(t)}
 			// offerLoad offers three logins for each call, which is a third of the cost, and returns their share of the admitted cost.
-			offerLoad := func(duration time.Duration) float64 {
+			// The queue falls from maxQueue to two thirds of it in each second.
+			offerLoad := func(duration, maxQueue time.Duration) float64 {
 				admittedCount := 0
 				for range duration / callInterval {
 					u.now = u.now.Add(callInterval)
+					u.queue = maxQueue - maxQueue*(time.Duration(u.now)%time.Second)/(3*time.Second)
 					_, isAdmitted := u.offerFrame(wire.ClassInvite)
 					require.True(t, isAdmitted)
 					for range 3 {
@@ -101,14 +103,10 @@ func TestLoginsKeepOnlyTheirLeastShareBehindALongQueue(t *testing.T) {
 				loginCost := float64(admittedCount) / 6
 				return loginCost / (loginCost + float64(duration/callInterval))
 			}
-			offerLoad(15 * time.Second)
-			u.queue = 150 * time.Millisecond
-			offerLoad(3 * time.Second)
-			require.InDelta(t, 0.05, offerLoad(15*time.Second), 0.03)
-			offerLoad(timing.LoginYieldTime)
-			require.InDelta(t, 0.05, offerLoad(5*time.Second), 0.03, "a larger share would overflow the queue")
-			u.queue = 2 * timing.UplinkAdmissionTarget
-			require.Greater(t, offerLoad(5*time.Second), 0.27, "the logins have waited long enough for their whole share")
+			const longQueue = 150 * time.Millisecond
+			offerLoad(15*time.Second, 0)
+			require.Zero(t, offerLoad(timing.LoginYieldTime+20*time.Second, longQueue), "any share would overflow the queue")
+			require.Greater(t, offerLoad(5*time.Second, 2*timing.UplinkAdmissionTarget), 0.27, "the logins have waited long enough for their whole share")
 		})
 	}
 }

@@ -29,7 +29,7 @@ type callSurge struct {
 }
 
 func startThinRegion(hasHome bool) *simnet.Network {
-	config := simnet.Config{Shape: simnet.DefaultShape}
+	config := simnet.Config{Seed: simnet.SeedOffset, Shape: simnet.DefaultShape}
 	config.Shape.LighthouseGroups, config.Shape.SpinesPerGroup = 3, 3
 	if hasHome {
 		config.Homes = []simnet.HomeShape{{Region: thinRegion}}
@@ -57,8 +57,8 @@ func suspendWhenIdle(network *simnet.Network, p *simnet.Phone) {
 	}
 }
 
-// run returns the network after every attempt has had its outcome, and the uplink.
-func (s callSurge) run() (*simnet.Network, *simnet.Uplink) {
+// addSleepingPairs returns a network with a caller and a callee for each call.
+func (s callSurge) addSleepingPairs() (*simnet.Network, [][2]*simnet.Phone) {
 	network, random := startThinRegion(s.hasRegionalCallers), rand.New(rand.NewPCG(1, 2))
 	var pairs [][2]*simnet.Phone
 	for index := range s.callsPerSecond * int(s.duration/time.Second) {
@@ -82,6 +82,12 @@ func (s callSurge) run() (*simnet.Network, *simnet.Uplink) {
 		network.Run(4 * time.Millisecond)
 	}
 	network.Run(25 * time.Second)
+	return network, pairs
+}
+
+// run returns the network after every attempt has had its outcome, and the uplink.
+func (s callSurge) run() (*simnet.Network, *simnet.Uplink) {
+	network, pairs := s.addSleepingPairs()
 	network.Conditions.Loss = 0.01
 	uplink := network.LimitUplink(thinRegion, thinUplinkRate)
 	for _, pair := range pairs {

@@ -64,4 +64,8 @@ const (
 	StandingQueueTime = 3 * LinkRefreshInterval
 	// StandingQueueMemory covers the time in which a download refills the queue after a loss.
 	StandingQueueMemory = 30 * time.Second
+	// ForeignQueueTime is for how long a queue must keep its length, although logins are refused, to count as another flow's.
+	// Admission then ignores that length for ForeignQueueMemory.
+	ForeignQueueTime   = 2 * time.Second
+	ForeignQueueMemory = 10 * time.Second
 )
