@@ -6,9 +6,15 @@ import "github.com/vanterra/mist/internal/protocol/identity"
 // and 56 letters and digits. A regional home stands between the two, as in "mist1r12_".
 type Address struct{ value identity.Address }
 
-// ParseAddress decodes the text form, or the link to it that the web phone shares. It ignores letter case, whitespace and the
-// words and punctuation around one address, and detects typos.
+// ParseAddress decodes the text form, or the link to it that the web phone shares. It ignores letter case and whitespace, and detects typos.
 func ParseAddress(text string) (Address, error) {
+	value, err := identity.ParseAddress(text)
+	return Address{value}, err
+}
+
+// FindAddress returns the only address in a pasted message, and discards the other text. Never pass it dialed input, where that text
+// may be a misspelled request to withhold the caller ID.
+func FindAddress(text string) (Address, error) {
 	value, err := identity.FindAddress(text)
 	return Address{value}, err
 }

@@ -51,6 +51,16 @@ func NormalizeAddress(text string) (string, error) {
 	return address.String(), nil
 }
 
+// FindAddress returns the only address in a pasted message, and discards the other text. Never pass it dialed input, where that text
+// may be a misspelled request to withhold the caller ID.
+func FindAddress(text string) (string, error) {
+	address, err := client.FindAddress(text)
+	if err != nil {
+		return "", addCode(fmt.Errorf("%w: %w", errInvalidAddress, err))
+	}
+	return address.String(), nil
+}
+
 func parseAddress(text string) (client.Address, error) {
 	address, err := client.ParseAddress(text)
 	if err != nil {

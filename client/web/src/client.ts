@@ -51,6 +51,11 @@ export class Client extends Emitter<{ close: [cause: MistError] }> {
     return this.#channel.request("normalizeAddress", { text });
   }
 
+  /** Returns the only address in a pasted message, or fails with `invalid_address`. It discards the other text, so never pass it dialed input. */
+  findAddress(text: string): Promise<string> {
+    return this.#channel.request("findAddress", { text });
+  }
+
   /** Tells whether a message or URL holds a portal link, alone or in an invitation. The link may be damaged. */
   hasPortalLink(text: string): Promise<boolean> {
     return this.#channel.request("hasPortalLink", { text });

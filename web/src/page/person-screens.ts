@@ -16,7 +16,7 @@ let sharedCode: { link: string; modules?: boolean[][] } | undefined;
 
 export function openPerson(view: View, session: Session, addressText: string, name = ""): Promise<void> {
   return view.runAction(async () => {
-    const address = await session.client.normalizeAddress(addressText);
+    const address = await session.client.findAddress(addressText);
     if (session.member && hasSameKey(address, session.member.profile.address)) throw new UserError("ownAddress");
     view.openDialog({ name: "person", peer: { address, displayName: name.slice(0, maxNameLength), isWithheld: false } });
   });

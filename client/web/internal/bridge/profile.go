@@ -12,6 +12,7 @@ var bridgeMethods = map[string]func(*Bridge, *parameters) (any, error){
 	"loadRecords":      func(b *Bridge, p *parameters) (any, error) { b.storage.loadRecords(p.Records); return nil, nil },
 	"completeWrite":    func(b *Bridge, p *parameters) (any, error) { b.storage.completeWrite(p.Text); return nil, nil },
 	"normalizeAddress": func(_ *Bridge, p *parameters) (any, error) { return mobile.NormalizeAddress(p.Text) },
+	"findAddress":      func(_ *Bridge, p *parameters) (any, error) { return mobile.FindAddress(p.Text) },
 	"hasPortalLink":    func(_ *Bridge, p *parameters) (any, error) { return mobile.HasPortalLink(p.Text), nil },
 	"encodeQRCode":     func(_ *Bridge, p *parameters) (any, error) { return encodeQRCode(p.Text) },
 	"createProfile":    func(b *Bridge, _ *parameters) (any, error) { return b.setProfile(mobile.CreateProfile(b.getOptions())) },
