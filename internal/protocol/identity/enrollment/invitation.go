@@ -35,6 +35,9 @@ func FindInvitation(text string) (code Code, link *portallink.Link, err error) {
 	if len(text) > portallink.MaxTextSize {
 		return Code{}, nil, fmt.Errorf("%w: the text has %d bytes, the limit is %d", ErrMalformedCode, len(text), portallink.MaxTextSize)
 	}
+	if code, err := ParseCode(text); err == nil {
+		return code, nil, nil
+	}
 	matches, linkErr := portallink.ParseAll(text)
 	if linkErr != nil && portallink.IsPresent(text) {
 		return Code{}, nil, linkErr
@@ -67,15 +70,15 @@ func findCodes(text string) (codes []Code) {
 		return character > unicode.MaxASCII || !unicode.IsLetter(character) && !unicode.IsDigit(character)
 	})
 	for start := 0; start < len(words); start++ {
-		candidate := ""
+		candidate, previousCount := "", len(codes)
 		for end := start; end < len(words) && len(words[end])%groupLength == 0 && len(candidate) < codeLength+offerLength; end++ {
 			candidate += words[end]
 			if len(candidate) != codeLength && len(candidate) != codeLength+offerLength {
 				continue
 			}
+			// The longer candidate replaces the shorter, because a code with an offer may start with a valid code without one.
 			if code, err := ParseCode(candidate); err == nil {
-				codes, start = append(codes, code), end
-				break
+				codes, start = append(codes[:previousCount], code), end
 			}
 		}
 	}
