@@ -65,4 +65,4 @@ The remainder is waiting for packets or timers. The disks were not measured. All
 - **Run 8 did not recover from the cut.** The relays refused 1 to 8% of the crossing calls in each of the last four windows. It is the only run with [the last fixes](bugs/delays-after-a-repair.md), which send hang-ups at the repair and
   [end the pacing of logins](bugs/jitter-starved-logins-after-a-cut.md) after 32 s, but it also had the most steal.
   Three alternating runs of `country-cut-share.toml` point to the steal. 4ced6a18 recovered in 1, 1 and 1 s, and 06b163c6 in 38, 1 and 1 s. In that first run its CPUs waited 2,702 s for the host's, and under 22 s in all the others.
-  Within the home they had 99.92, 99.93 and 99.96%, against 1.61, 99.96 and 99.94%. So a machine that lacks a third of the CPU time for all routers and phones together still fails almost every call.
+  Within the home they had 99.92, 99.93 and 99.96%, against 1.61, 99.96 and 99.94%. So a machine that withholds 29% of the CPU time from all routers and phones together still fails almost every call.

@@ -250,4 +250,4 @@ A spine cannot tell a revoked member's uplink handle from any other, so a fix ca
 | The registration commits to its two delivery IDs, and the relay checks the successor's. | Two at every portal of the region for each handle. It adds 8 bytes to each registration, and changes the key of every frame. |
 
 A member may register 8 times a second, and each registration gives a handle and two registered attachments. In 18 hours that fills a portal without any redirect, and a revocation evicts none of them. So each option only makes the attack
-slower to prepare. Replacing the spine groups' keys voids all handles at once. The [validation](validation.md) of half-full tables later fixed this.
+slower to prepare. Replacing the spine groups' keys voids all handles at once. The entry stays a limit.

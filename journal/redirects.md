@@ -40,7 +40,7 @@ Only the last was built. The figures of the others are estimates.
 A relay looks up each downward frame's delivery IDs, in tables that are empty until a portal fails. A phone with a redirect repeats it every 7 minutes until its next registration. A replacement needs no public-key operation above the portal, no commit and no fence.
 
 A seized portal knows its phones' other tokens, and with a membership it can now redirect them. First transmissions are then lost, and retransmissions still reach the named portal. It cannot replace a phone's own redirect, which needs the tag
-of the first request. A member can fill only [half of a relay's table](validation.md).
+of the first request. A member can fill a relay's table, and other phones then register as before.
 
 ## What remains
 

@@ -1,4 +1,6 @@
-# A half-full table keeps only what a current binding names
+# Validating the entries of a half-full table leaks, and was removed
+
+This design was built in f04471e0, stopped the flood, and was reverted. [The last section](#why-it-was-removed) gives the reasons.
 
 ## Problem
 
@@ -16,7 +18,7 @@ Only the last was built.
 | A full portal evicts from the network with the most attachments. | A phone's address follows its newest packet, so a sender of forged addresses would evict the phones behind a large NAT. |
 | Every binding refresh gets a reply, which renews the mark. | A round would take 15 minutes, in which a flood refills the table. A portal would also see on every day which phones' group is down. |
 | The lighthouse counts each member's grants. | The count would show a dump who has replaced a portal. |
-| From half of a table on, the router requires a validation. | Chosen. No router keeps a count, and nothing changes without a flood. |
+| From half of a table on, the router requires a validation. | Built. No router keeps a count, and nothing changes without a flood. |
 
 ## Details that the design needed
 
@@ -35,6 +37,17 @@ A phone whose group has just changed its key or moved its slot cannot be validat
 
 A running lighthouse sees who requests a validation, and so who uses a portal or a region that is being flooded. A dump shows that only for the replies that no spine has acknowledged yet.
 
-## What remains
+## What it left open
 
 A member can still occupy half of each table, and a portal's whole table while a lighthouse group is down. It can fill a portal for up to one round if it completes over 10,000 handshakes a second.
+
+## Why it was removed
+
+An independent tester of the fix (a model) showed three leaks on unchanged processes, each of which broke a promise that had held.
+
+- In a cut, a portal's dump had the flag for 8 of 8 global members and for none of the home's, so it showed each phone's home beside its address.
+- For 10 minutes after a move of slots, it had the flag for exactly the moved phones.
+- Honest load reached the threshold. Restarting two portals with 150,000 awake phones sent about 32,000 validations to the lighthouses.
+
+Each could be patched, but one member can start a round at will, with as many WebSockets as a portal takes. A seized lighthouse that keeps running then learns who uses that portal.
+That trades a leak for availability, so the flood is an open bug again. A next design must let a portal bound one member's entries without any message to a lighthouse, for example by anonymous tokens that a member gets in limited number and spends once.

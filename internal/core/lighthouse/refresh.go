@@ -28,12 +28,7 @@ func (l *Lighthouse) handleRefresh(now clock.Time, origin *requestContext, envel
 	isRevoked := l.isRevoked(&member.identity)
 	switch binding, _ := l.replica.Lookup(&member.identity); {
 	case !isRevoked && binding.Version >= refresh.Version && binding.Incarnation == refresh.Incarnation && !l.replica.HasLostDisplacement(&member.identity, &binding):
-		switch {
-		case refresh.Validation != wire.SealedValidation{}:
-			if binding.Route.SpineGroup == origin.route.SpineGroup && binding.Route.Key == refresh.Key {
-				l.downlink.SendValidation(now, &binding.Route, &origin.route.SpineHandle, &refresh.Validation)
-			}
-		case l.replica.IsLeader():
+		if l.replica.IsLeader() {
 			l.calls.HandleRefresh(now, &member.identity)
 		}
 	case l.senderQuota.Check(now, getQuotaKey(member.identity[:]), wire.ClassRegister) != admission.Accept:

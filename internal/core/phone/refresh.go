@@ -16,10 +16,13 @@ import (
 func (g *registration) advanceRefresh(now clock.Time, interval time.Duration) (used attachmentSet) {
 	isDue := time.Duration(g.refreshAgeSeconds)*time.Second >= timing.BindingRefreshInterval
 	// A request in progress presents the version itself.
-	if isDue && g.request == nil && g.canRefresh() {
-		visit := &g.phone.visit
-		via := path{attachmentIndex: visit.selectAttachment(g.phone.host.config.Random.IntN(len(visit.attachments)), g.binding.attachments)}
-		g.sendRefresh(now, via, wire.SealedValidation{})
+	if r := &g.binding; isDue && g.request == nil && r.attachments != 0 && g.resumption.group != 0 {
+		buffers, visit := &g.phone.host.outbound, &g.phone.visit
+		refresh := signaling.Refresh{Version: g.heldVersion, Tenure: g.tenure, Device: g.phone.config.Device, Incarnation: g.incarnation, Key: r.lighthouseKey}
+		envelope, key := signaling.Envelope{Kind: signaling.EnvelopeRefresh, Resume: g.resumption.handle}, signaling.DeriveRefreshKey(&g.resumption.secret)
+		sealed := key.Seal(envelope.Append(buffers[1][:0]), crypt.Uplink, refresh.Append(buffers[0][:0]))
+		via := path{attachmentIndex: visit.selectAttachment(g.phone.host.config.Random.IntN(len(visit.attachments)), r.attachments)}
+		visit.sendFrame(now, via, r, wire.ClassRegister, g.sealForSpine(r, sealed, true))
 		used = 1 << via.attachmentIndex
 	}
 	if isDue {
@@ -28,19 +31,4 @@ func (g *registration) advanceRefresh(now clock.Time, interval time.Duration) (u
 	}
 	g.refreshAgeSeconds += uint16(interval / time.Second)
 	return used
-}
-
-func (g *registration) canRefresh() bool {
-	return g.binding.attachments != 0 && g.resumption.group != 0
-}
-
-// sendRefresh requires canRefresh. validation may be zero.
-func (g *registration) sendRefresh(now clock.Time, via path, validation wire.SealedValidation) {
-	r, buffers := &g.binding, &g.phone.host.outbound
-	refresh := signaling.Refresh{
-		Version: g.heldVersion, Tenure: g.tenure, Device: g.phone.config.Device, Incarnation: g.incarnation, Key: r.lighthouseKey, Validation: validation,
-	}
-	envelope, key := signaling.Envelope{Kind: signaling.EnvelopeRefresh, Resume: g.resumption.handle}, signaling.DeriveRefreshKey(&g.resumption.secret)
-	sealed := key.Seal(envelope.Append(buffers[1][:0]), crypt.Uplink, refresh.Append(buffers[0][:0]))
-	g.phone.visit.sendFrame(now, via, r, wire.ClassRegister, g.sealForSpine(r, sealed, true))
 }

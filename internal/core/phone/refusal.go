@@ -62,8 +62,6 @@ func (p *Phone) handleAccessRefusal(now clock.Time, index int, refusal *wire.Ref
 		case refused.timer != clock.Never && refused.transmissionCount == 1:
 			refused.timer = now
 		}
-	case wire.ReasonValidationRequired:
-		p.visit.handleValidationRequired(now, index, refusal.Tag)
 	case wire.ReasonNoSpine:
 		if p.visit.attachments[index].isIsolated {
 			return // No other group is better, and the binding works again at the repair.

@@ -35,8 +35,6 @@ type succession struct {
 	// isRedirected is set once a successor has been at another portal than namedPortal.
 	isRedirected bool
 	isRequesting bool
-	// needsValidation is set once a relay has refused the present request with wire.ReasonValidationRequired.
-	needsValidation bool
 }
 
 // HasTwoBoundPortals reports whether the binding leads to the phone through both attachments.
@@ -142,7 +140,7 @@ func (v *portalConnections) adoptSuccessor(now clock.Time, index int) bool {
 // requestRedirect does nothing unless the attachment at index is a successor without a request in progress.
 func (v *portalConnections) requestRedirect(now clock.Time, index int) {
 	if s := v.findSuccession(index); s != nil && !s.isRequesting && v.attachments[index].isEstablished {
-		s.timer, s.isRequesting, s.needsValidation, s.transmissionCount = now, true, false, 0
+		s.timer, s.isRequesting, s.transmissionCount = now, true, 0
 	}
 }
 
@@ -183,10 +181,6 @@ func (v *portalConnections) advanceRedirect(now clock.Time, index int) {
 	via.flags = wire.FlagBestEffort.With(wire.FlagRetransmission, s.transmissionCount > 0)
 	s.transmissionCount++
 	s.timer = now.Add(max(v.phone.host.drawInterval(timing.InCallSchedule, s.transmissionCount), v.estimate.getPathTimeout()))
-	if s.needsValidation {
-		v.requestValidation(now, via, via.tag, s.serial)
-		return
-	}
 	// The frame names no other token, so only this attachment gets the reply.
 	envelope, uplink := wire.SpineEnvelope{Uplink: g.binding.uplink}, wire.NewRedirectRequest(s.serial)
 	payload := g.binding.spineKey.Seal(envelope.Append(buffers[1][:0], wire.ClassInCall), crypt.Uplink, uplink.Append(buffers[0][:0], wire.ClassInCall))

@@ -33,8 +33,6 @@ type attachment struct {
 	isUnproven bool
 	// awaitsRedirect is set for a successor until it isRegistered. Its initiation may be a replay, whose sender must not see the phone's frames.
 	awaitsRedirect bool
-	// needsValidation is set from the first request of a validationRound until the validation arrives.
-	needsValidation bool
 	// remainingSweeps is the rest of the phone's latest access.Lease, or of timing.InitialLeaseDuration.
 	remainingSweeps uint8
 	quota           frameQuota

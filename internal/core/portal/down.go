@@ -35,9 +35,6 @@ func (p *Portal) HandleFrame(now clock.Time, frame node.Frame) {
 		p.Metrics.CountDrop("unknown_attachment")
 		return
 	}
-	if down.IsValidation {
-		entry.needsValidation = false
-	}
 	reply := access.Reply{Kind: access.MessageFrame, Flags: down.Flags &^ wire.FlagLoginBacklog, Deadline: frame.Deadline, Payload: down.Payload}
 	if down.Flags.Has(wire.FlagRegistered) {
 		p.markRegistered(entry)

@@ -61,7 +61,6 @@ type Portal struct {
 
 	attachments       table
 	awaitedDeliveries awaitedDeliveries
-	validation        validationRound
 	repairs           repairTable
 	attachmentGauge   *metrics.Gauge
 	sweepTime         clock.Time
@@ -150,7 +149,7 @@ func (p *Portal) Advance(now clock.Time) (clock.Time, error) {
 		ClockEpoch: p.clockEpoch.number, GroupOutage: p.groupOutage,
 	}
 	next = min(next, p.sweepTime, p.health.Timer, p.advanceQuotas(now), p.advanceRepairs(now), p.announcePortalStatus(now, portalStatus))
-	next = min(next, p.spineDelay.Advance(now), p.advanceValidation(now))
+	next = min(next, p.spineDelay.Advance(now))
 	clear(p.received[:])
 	clear(p.plaintext[:])
 	clear(p.output[:])

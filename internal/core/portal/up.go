@@ -169,10 +169,6 @@ func (p *Portal) sendUp(now clock.Time, relay topology.RouterID, entry *attachme
 func (p *Portal) refuse(now clock.Time, entry *attachment, request *access.Request, refusal wire.Refusal, metricReason string) {
 	p.Metrics.CountRefusal(metricReason)
 	refusal.Tag = request.Tag
-	p.sendRefusal(now, entry, refusal)
-}
-
-func (p *Portal) sendRefusal(now clock.Time, entry *attachment, refusal wire.Refusal) {
 	p.sendReply(now, entry, &access.Reply{
 		Kind: access.MessageFrame, Flags: wire.FlagRefusal | wire.FlagBestEffort,
 		Deadline: now.Add(timing.FrameLifetime), Payload: refusal.Append(p.received[:0]),

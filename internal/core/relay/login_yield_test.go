@@ -91,7 +91,7 @@ func TestLoginsWaitBehindALongQueueThatTheirRefusalDrains(t *testing.T) {
 				admittedCount := 0
 				for range duration / callInterval {
 					u.now = u.now.Add(callInterval)
-					u.queue = maxQueue - maxQueue*(time.Duration(u.now)%time.Second)/(3*time.Second)
+					u.queue = time.Duration(float64(maxQueue) * (1 - (time.Duration(u.now)%time.Second).Seconds()/3))
 					_, isAdmitted := u.offerFrame(wire.ClassInvite)
 					require.True(t, isAdmitted)
 					for range 3 {

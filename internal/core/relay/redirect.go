@@ -6,18 +6,12 @@ import (
 	"github.com/vanterra/mist/internal/core/erasable"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
-	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-const (
-	// maxRedirectCount bounds each generation of a redirectTable at 32 MiB.
-	maxRedirectCount = 1 << 19
-	// validationThreshold is the size of the table from which only a validation adds or prolongs a redirect. A member's quota of
-	// registrations bounds those, at about 20,000 entries.
-	validationThreshold = maxRedirectCount / 2
-)
+// maxRedirectCount bounds each generation of a redirectTable at 32 MiB.
+const maxRedirectCount = 1 << 19
 
 // redirectTable holds the tokens of the attachments that have replaced one which a binding names, by their common delivery ID. A phone
 // redirects only one of its two tokens, so a relay that lacks an entry still reaches it through the other. See journal/redirects.md.
@@ -63,33 +57,13 @@ func (t *redirectTable) advance(now clock.Time) clock.Time {
 	return t.rotationTime
 }
 
-// verifyValidation reports whether the binding in the payload of down names the delivery ID of requester. It removes that binding from down.
-func (r *Relay) verifyValidation(down *wire.Down, requester *wire.Token) bool {
-	if len(down.Payload) != wire.RefusalSize+handle.RelaySize {
-		return false
-	}
-	named, isOpened := r.keyring.Open(r.buffers.bindingTokens[:0], handle.KindRelay, down.Payload[wire.RefusalSize:])
-	down.Payload = down.Payload[:wire.RefusalSize]
-	return isOpened && (requester.GetDelivery() == (*wire.Token)(named).GetDelivery() || requester.GetDelivery() == (*wire.Token)(named[wire.TokenSize:]).GetDelivery())
-}
-
-func isRedirectGrant(down *wire.Down) bool {
-	var reply wire.Refusal
-	return down.Flags.Has(wire.FlagRefusal) && reply.Parse(down.Payload) && reply.Reason == wire.ReasonRedirected
-}
-
-// recordRedirect adds the redirect that down grants. It replaces a grant that needs a validation by a refusal, and reports false if the
-// phone must get no reply.
+// recordRedirect adds the redirect that down grants, if any. It reports false if the phone must not get that reply.
 func (r *Relay) recordRedirect(frame *node.Frame, down *wire.Down, successor wire.Token) bool {
 	var reply wire.Refusal
-	reply.Parse(down.Payload)
-	if _, isKnown := r.redirects.findRedirect(successor.GetDelivery()); (!isKnown || down.IsValidation) && reply == wire.NewRedirectGrant(reply.Tag, wire.NoRedirectSerial) {
+	if !down.Flags.Has(wire.FlagRefusal) || !reply.Parse(down.Payload) || reply.Reason != wire.ReasonRedirected {
 		return true
 	}
-	if !down.IsValidation && r.redirects.countRedirects() >= validationThreshold {
-		r.Metrics.CountRefusal("validation_required")
-		refusal := wire.Refusal{Reason: wire.ReasonValidationRequired, Tag: reply.Tag}
-		down.Flags, down.Payload = wire.FlagRefusal|wire.FlagBestEffort, refusal.Append(r.buffers.refusal[:0])
+	if _, isKnown := r.redirects.findRedirect(successor.GetDelivery()); !isKnown && reply == wire.NewRedirectGrant(reply.Tag, wire.NoRedirectSerial) {
 		return true
 	}
 	redirect := wire.NewRedirect(successor, &reply)

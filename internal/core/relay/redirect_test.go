@@ -104,10 +104,9 @@ func TestFullTableGrantsNoNewRedirect(t *testing.T) {
 	for delivery := range uint64(maxRedirectCount) {
 		relay.redirects.addRedirect(wire.NewRedirect(wire.NewToken(thirdPortal.ID, boot, delivery+1), &wire.Refusal{}))
 	}
-	knownToken := wire.NewToken(thirdPortal.ID, boot, 1)
-	reply := newValidation(relay, redirectReply, firstToken, knownToken)
+	reply := wire.Down{Flags: wire.FlagRefusal, Payload: redirectReply}
 	require.Empty(t, sendDown(relay, network, reply, movedToken, wire.Token{}))
-	require.NotEmpty(t, sendDown(relay, network, reply, knownToken, wire.Token{}))
+	require.NotEmpty(t, sendDown(relay, network, reply, wire.NewToken(thirdPortal.ID, boot, 1), wire.Token{}))
 }
 
 // The phone's other portal knows the delivery ID.

@@ -50,10 +50,10 @@ type Relay struct {
 
 // buffers holds what a relay copies from a frame. Advance erases it.
 type buffers struct {
-	handle                handle.Relay
-	tokens, bindingTokens [2 * wire.TokenSize]byte
-	refusal               [wire.RefusalSize]byte
-	output                [wire.MaxFrameSize]byte
+	handle  handle.Relay
+	tokens  [2 * wire.TokenSize]byte
+	refusal [wire.RefusalSize]byte
+	output  [wire.MaxFrameSize]byte
 	// listTargets appends unlikelyTokens to likelyTokens.
 	likelyTokens, unlikelyTokens [4]wire.Token
 }
@@ -183,21 +183,12 @@ func (r *Relay) forwardDown(frame *node.Frame, down *wire.Down) {
 		r.Metrics.CountDrop("invalid_relay_handle")
 		return
 	}
-	if down.IsValidation && !r.verifyValidation(down, (*wire.Token)(tokens)) {
-		r.Metrics.CountDrop("invalid_validation")
-		return
-	}
-	isGrant := isRedirectGrant(down)
-	if isGrant && !r.recordRedirect(frame, down, wire.Token(tokens)) {
+	if !r.recordRedirect(frame, down, wire.Token(tokens)) {
 		r.Metrics.CountDrop("redirect_refused")
 		return
 	}
 	sent := false
 	targets, likelyCount := r.listTargets(tokens)
-	if isGrant {
-		// An earlier redirect of that delivery ID must not divert a refusal, and a validation concerns no other token.
-		targets, likelyCount = append(targets[:0], wire.Token(tokens)), 1
-	}
 	for index := range targets {
 		token := &targets[index]
 		portal := r.Network.GetPeer(token.GetPortal())

@@ -21,10 +21,6 @@ func (s *Spine) forwardDown(now clock.Time, frame *node.Frame, down *wire.Down) 
 		s.Metrics.CountDrop("invalid_spine_handle")
 		return
 	}
-	if down.IsValidation {
-		s.grantValidation(now, frame, &phone, down.Payload)
-		return
-	}
 	route, found := s.Network.SelectRoute(node.NewGroupDestination(topology.Relay, phone.group), node.SelectPolicy(down.Flags, node.SelectNearest))
 	if !found {
 		s.Metrics.CountDrop("no_relay")

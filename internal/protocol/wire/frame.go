@@ -163,9 +163,6 @@ type Down struct {
 	// Kind and PaddedSize are those of the SpineDownlink to send. They end at the spine.
 	Kind       DownlinkKind
 	PaddedSize uint16
-	// IsValidation marks the reply to a SealedValidation. A spine gets it by the binding's route, with that request and the handle.Spine of the
-	// request's frame as the payload. A relay gets it by that frame's route, with the grant and the binding's handle.Relay. A portal gets the grant.
-	IsValidation bool
 	// Route is a handle.Spine for a spine, a handle.Relay for a relay and one Token for a portal.
 	Route   []byte
 	Payload []byte
@@ -187,20 +184,14 @@ func (d *Down) transcode(c *codec.Codec, receiver topology.Level) {
 	c.Require(len(d.Payload) <= MaxPayloadSize)
 }
 
-// optionValidation is the optional field, without a value, that encodes Down.IsValidation.
-const optionValidation = codec.OptionBit | 0x32
-
 // Append appends the encoding to destination.
 func (d *Down) Append(destination []byte, receiver topology.Level) []byte {
-	if d.IsValidation {
-		destination = codec.AppendOption(destination, optionValidation, nil)
-	}
 	return codec.Append(destination, func(c *codec.Codec) { d.transcode(c, receiver) })
 }
 
 // Parse overwrites d and reports whether source is well formed.
 func (d *Down) Parse(source []byte, receiver topology.Level) bool {
-	*d = Down{IsValidation: codec.HasOption(source, optionValidation)}
+	*d = Down{}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { d.transcode(c, receiver) })
 }
 

@@ -39,8 +39,6 @@ const (
 	// ReasonRedirected is no refusal. A spine answers NewRedirectRequest with it, and each relay then redirects the frames
 	// for that message's delivery ID to the portal from which it came.
 	ReasonRedirected
-	// ReasonValidationRequired asks for a SealedValidation. A relay refuses a redirect with it, and a portal sends it with the tag zero.
-	ReasonValidationRequired
 )
 
 // RefusalSize is the length of an encoded Refusal.

@@ -63,7 +63,7 @@ func FuzzParse(f *testing.F) {
 				require.Equal(t, message, up.Append(nil, level))
 			}
 			if down := new(Down); down.Parse(data, level) {
-				require.Equal(t, message, codec.SkipOptions(down.Append(nil, level)))
+				require.Equal(t, message, down.Append(nil, level))
 			}
 		}
 		for class := range ClassCount {

@@ -29,7 +29,6 @@ type Core interface {
 	HandleLatePacket(now clock.Time, from access.Endpoint, packet []byte, wait time.Duration)
 	// VisitEndpoints yields the endpoint of each attachment.
 	VisitEndpoints(yield func(endpoint *access.Endpoint, isRegistered bool) bool)
-	StartValidation()
 	// DiscardFrames stops repeating the frames of the attachments for whose endpoints shouldDiscard returns true.
 	DiscardFrames(shouldDiscard func(endpoint *access.Endpoint) bool)
 }

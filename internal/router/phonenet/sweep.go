@@ -208,9 +208,6 @@ func (w *webSockets) markAttachedConnections() {
 	}
 }
 
-// validationDivisor gives the share of a full table that must be unregistered. Below it, one member may hold the other connections.
-const validationDivisor = 8
-
 // evictUnregistered makes room in a full table. If registered phones fill it, the newcomer is the victim.
 func (w *webSockets) evictUnregistered() {
 	w.markAttachedConnections()
@@ -219,9 +216,6 @@ func (w *webSockets) evictUnregistered() {
 		if !c.isRegistered {
 			candidates.add(c)
 		}
-	}
-	if len(candidates.members) <= w.maxConnectionCount/validationDivisor {
-		w.core.StartValidation()
 	}
 	for range min(len(candidates.members), 1+w.maxConnectionCount/evictionDivisor) {
 		w.evictConnection(candidates.removeVictim())

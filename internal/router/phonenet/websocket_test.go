@@ -41,8 +41,6 @@ type testPortal struct {
 	attachments map[access.Endpoint]bool
 	// discardCount counts the attachments that DiscardFrames has selected.
 	discardCount int
-	// validationCount counts the calls of StartValidation.
-	validationCount int
 }
 
 func (p *testPortal) AddSource(int, eventloop.Source) error { return nil }
@@ -69,8 +67,6 @@ func (p *testPortal) VisitEndpoints(yield func(*access.Endpoint, bool) bool) {
 		yield(&endpoint, isRegistered)
 	}
 }
-
-func (p *testPortal) StartValidation() { p.validationCount++ }
 
 func (p *testPortal) DiscardFrames(shouldDiscard func(*access.Endpoint) bool) {
 	for endpoint := range p.attachments {

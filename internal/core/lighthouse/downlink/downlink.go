@@ -21,7 +21,6 @@ type Framing struct {
 	// ConfirmationTime is set for a deadline that the lighthouse has kept since then. A newer link would not
 	// show that the clock has stood still meanwhile.
 	ConfirmationTime clock.Time
-	isValidation     bool
 }
 
 // NewRegistrationFraming returns the framing of every reply to a member's registration that had flags.
@@ -96,12 +95,6 @@ func (s *Sender) SendPlaintext(route *registry.Route, plaintext []byte, framing 
 	s.sendDown(route, wire.ClassInCall, wire.DownlinkDelivery, route.Key.Seal(s.buffers.sealed[:0], crypt.Downlink, plaintext), framing, false)
 }
 
-// SendValidation returns request, which has come by requestHandle, to a spine of the current binding's route.
-func (s *Sender) SendValidation(now clock.Time, route *registry.Route, requestHandle *handle.Spine, request *wire.SealedValidation) {
-	payload := append(append(s.buffers.plaintext[:0], request[:]...), requestHandle[:]...)
-	s.sendDown(route, wire.ClassInCall, wire.DownlinkDelivery, payload, Framing{Deadline: now.Add(timing.CoreLifetime), isValidation: true}, false)
-}
-
 func (s *Sender) sendDown(route *registry.Route, class wire.Class, kind wire.DownlinkKind, payload []byte, framing Framing, needsLease bool) bool {
 	if route.SpineGroup == 0 {
 		return false // The phone's frame had no route.
@@ -124,7 +117,7 @@ func (s *Sender) sendDown(route *registry.Route, class wire.Class, kind wire.Dow
 		s.environment.Metrics.CountDrop("no_spine")
 		return false
 	}
-	down := wire.Down{Flags: framing.Flags, Kind: kind, PaddedSize: framing.PaddedSize, IsValidation: framing.isValidation, Route: route.SpineHandle[:], Payload: payload}
+	down := wire.Down{Flags: framing.Flags, Kind: kind, PaddedSize: framing.PaddedSize, Route: route.SpineHandle[:], Payload: payload}
 	network.Forward(nextHop, class, framing.Deadline, down.Append(s.buffers.output[:0], topology.Spine))
 	return true
 }

@@ -81,7 +81,7 @@ func (d *decryptor) openSubmission(message *simnet.Message) *signaling.Submissio
 }
 
 // openDelivery returns the delivery in a frame to a spine and its recipient, or nil if the frame is an
-// unsealed refusal or a validation.
+// unsealed refusal.
 func (d *decryptor) openDelivery(message *simnet.Message) (*simnet.Phone, *signaling.Delivery) {
 	var down wire.Down
 	requireDecoded(down.Parse(message.Data, topology.Spine), message)
@@ -95,7 +95,7 @@ func (d *decryptor) openDelivery(message *simnet.Message) (*simnet.Phone, *signa
 			return s.owner, &delivery
 		}
 	}
-	requireDecoded(down.Kind == wire.DownlinkLighthouseRefusal || down.IsValidation, message)
+	requireDecoded(down.Kind == wire.DownlinkLighthouseRefusal, message)
 	return nil, nil
 }
 

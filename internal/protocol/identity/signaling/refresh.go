@@ -3,7 +3,6 @@ package signaling
 import (
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/crypt"
-	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // Refresh states a phone's acknowledged binding, so that a group which has lost it can restore it. Only a
@@ -12,12 +11,7 @@ type Refresh struct {
 	Version, Tenure, Device, Incarnation uint64
 	// Key is the binding's phone-lighthouse key.
 	Key crypt.LayerKey
-	// Validation, unless it is zero, is returned to the spine if the binding is current.
-	Validation wire.SealedValidation
 }
-
-// optionValidation encodes Refresh.Validation.
-const optionValidation = codec.OptionBit | 0x32
 
 func (r *Refresh) transcode(c *codec.Codec) {
 	codec.Uint64(c, &r.Version)
@@ -30,18 +24,11 @@ func (r *Refresh) transcode(c *codec.Codec) {
 
 // Append appends the encoding to destination.
 func (r *Refresh) Append(destination []byte) []byte {
-	if r.Validation != (wire.SealedValidation{}) {
-		destination = codec.AppendOption(destination, optionValidation, r.Validation[:])
-	}
 	return codec.Append(destination, func(c *codec.Codec) { r.transcode(c) })
 }
 
 // Parse overwrites r and reports whether source is well formed.
 func (r *Refresh) Parse(source []byte) bool {
-	*r = Refresh{}
-	if value, _ := codec.FindOption(source, optionValidation); len(value) == len(r.Validation) {
-		r.Validation = wire.SealedValidation(value)
-	}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { r.transcode(c) })
 }
 

@@ -194,7 +194,6 @@ func TestLargestBodyFitsADatagram(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add(sampleRegistration.Append(nil, EnvelopeFull))
 	f.Add((&Refresh{Version: 2, Tenure: 1, Device: 3, Incarnation: 4}).Append(nil))
-	f.Add((&Refresh{Version: 2, Tenure: 1, Device: 3, Incarnation: 4, Validation: wire.SealedValidation{5}}).Append(nil))
 	f.Add((&Envelope{Kind: EnvelopeResume}).Append(nil))
 	f.Add((&Envelope{Kind: EnvelopeAbbreviatedCall}).Append(nil))
 	for _, sample := range sampleMessages {
@@ -204,13 +203,10 @@ func FuzzParse(f *testing.F) {
 		if envelope := new(Envelope); envelope.Parse(data) {
 			require.Equal(t, data, envelope.Append(nil))
 		}
-		for _, parsed := range []message{new(Submission), new(Forward), new(Delivery)} {
+		for _, parsed := range []message{new(Submission), new(Forward), new(Delivery), new(Refresh)} {
 			if parsed.Parse(data) {
 				require.Equal(t, codec.SkipOptions(data), parsed.Append(nil))
 			}
-		}
-		if refresh := new(Refresh); refresh.Parse(data) {
-			require.Equal(t, codec.SkipOptions(data), codec.SkipOptions(refresh.Append(nil)))
 		}
 		for _, kind := range []EnvelopeKind{EnvelopeFull, EnvelopeResume} {
 			if registration := new(Registration); registration.Parse(data, kind) {
