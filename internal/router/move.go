@@ -18,7 +18,7 @@ func buildMoveReport(replica *registry.Replica, view *topology.View) *status.Mov
 	}
 	remaining := min(timing.MoveDrainTime, 2*view.HandleEpoch) - clock.Now().Sub(progress.ChangeTime)
 	return &status.Move{
-		Version: progress.Move, SlotCount: progress.OwnedSlotCount, MovingSlotCount: progress.MovingSlotCount,
+		Version: progress.Move, SlotCount: progress.OwnedSlotCount, MovingSlotCount: progress.MovingSlotCount, UnclaimedSlotCount: progress.UnclaimedSlotCount,
 		DrainSeconds: int(math.Ceil(max(remaining, 0).Seconds())),
 	}
 }

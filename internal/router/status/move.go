@@ -17,6 +17,8 @@ type Move struct {
 	// SlotCount is the number of slots that the group serves, and MovingSlotCount of those for which it has steps left.
 	SlotCount       int `json:"slots"`
 	MovingSlotCount int `json:"moving_slots"`
+	// UnclaimedSlotCount is the number of slots that it has released to a retiring group, and not yet erased.
+	UnclaimedSlotCount int `json:"unclaimed_slots,omitempty"`
 	// DrainSeconds is how long phones and calls may still use handles from before the latest step.
 	DrainSeconds int `json:"drain_seconds"`
 }
@@ -45,6 +47,7 @@ func (n *Network) SumMoves(home topology.Home) (total Move, isFinished bool) {
 	}
 	for _, move := range groups {
 		total.SlotCount, total.MovingSlotCount = total.SlotCount+move.SlotCount, total.MovingSlotCount+move.MovingSlotCount
+		total.UnclaimedSlotCount += move.UnclaimedSlotCount
 	}
 	return total, total.MovingSlotCount == 0 && total.SlotCount == topology.SlotCount
 }
@@ -82,8 +85,8 @@ func (n *Network) writeMove(output io.Writer, home topology.Home) {
 	})
 	switch {
 	case total.Version == 0:
-	case !isFinished && total.SlotCount == topology.SlotCount && isPublished && len(absent) > 0:
-		fmt.Fprintf(output, "%sA retiring group does not answer, and the others serve every slot. If it has never run, set finished_move = %d in %s, "+
+	case !isFinished && total.SlotCount+total.UnclaimedSlotCount == topology.SlotCount && isPublished && len(absent) > 0:
+		fmt.Fprintf(output, "%sA retiring group does not answer, and the others hold every slot. If it has never run, set finished_move = %d in %s, "+
 			"remove only %s, and publish. Otherwise start it.\n", prefix, total.Version, location, strings.Join(absent, ", "))
 	case !isFinished:
 		fmt.Fprintf(output, "%sSlots are moving: the lighthouses that answer serve %d of %d, and have %d slot steps left. Keep all lighthouses running.\n",

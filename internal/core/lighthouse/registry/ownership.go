@@ -1,6 +1,8 @@
 package registry
 
 import (
+	"slices"
+
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -26,6 +28,8 @@ type MoveProgress struct {
 	Move uint64
 	// OwnedSlotCount is the number of slots that the group serves, and MovingSlotCount of those for which it has steps left.
 	OwnedSlotCount, MovingSlotCount int
+	// UnclaimedSlotCount is the number of slots that it has released to a retiring group, and not yet erased. An empty group releases its slots unasked.
+	UnclaimedSlotCount int
 	// ChangeTime is that of the latest step, or of the replica's start.
 	ChangeTime clock.Time
 }
@@ -119,13 +123,17 @@ func (o *ownership) updateProgress(now clock.Time) {
 	} else if p.MovingSlotCount == 0 || now < o.countTime {
 		return
 	}
-	p.OwnedSlotCount, p.MovingSlotCount, o.countTime = 0, 0, now.Add(timing.MoveReviewInterval)
+	p.OwnedSlotCount, p.MovingSlotCount, p.UnclaimedSlotCount, o.countTime = 0, 0, 0, now.Add(timing.MoveReviewInterval)
+	finalOwners := slices.Compact(slices.Clone(o.view.Slots))
 	for slot := range topology.SlotCount {
 		if o.isOwned(slot) {
 			p.OwnedSlotCount++
 		}
 		if _, isMoving := o.findNextMove(slot); isMoving || t.getSlotRecord(slot).getState() == slotAcquired {
 			p.MovingSlotCount++
+		}
+		if record := t.getSlotRecord(slot); record.version != 0 && record.getState() == slotReleased && !slices.Contains(finalOwners, record.owner) {
+			p.UnclaimedSlotCount++
 		}
 	}
 }
