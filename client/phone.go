@@ -228,9 +228,7 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 	p.stepTime = p.stepTime.Add(time.Since(startTime)) // A slow storage is no suspend, during which Go's clock stops.
 	if p.sockets != nil {
 		p.flushPackets()
-		if portals, isSettled := p.core.GetSettledPortals(); isSettled {
-			p.sockets.CloseSpareWebSockets(portals)
-		}
+		p.closeSpareWebSockets()
 		p.timer.Reset(p.getNextStepTime(now).Sub(now))
 	}
 	return translateError(err)

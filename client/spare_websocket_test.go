@@ -63,3 +63,45 @@ func TestSlowSearchLeavesNoSpareWebSocket(t *testing.T) {
 	require.Eventually(t, hasClosedSpares, timing.SpareWebSocketTimeout+5*time.Second, 10*time.Millisecond)
 	completeCall(t, localphonetest.LogIn(t, network, "Bob", client.Options{}), alice, 10)
 }
+
+// deafConnection receives nothing once isDeaf is set, not even the portal's close.
+type deafConnection struct {
+	countedConnection
+	isDeaf *atomic.Bool
+	closed <-chan struct{}
+}
+
+func (c deafConnection) Read(buffer []byte) (int, error) {
+	count, err := c.countedConnection.Read(buffer)
+	if c.isDeaf.Load() {
+		<-c.closed
+		return 0, net.ErrClosed
+	}
+	return count, err
+}
+
+func TestPhoneClosesItsWebSocketsAfterItsReturnToUDP(t *testing.T) {
+	t.Parallel()
+	network, link := clustertest.Start(t, cluster.Options{}), new(accessNetwork)
+	link.setFilter(dropAll)
+	var openCount atomic.Int32
+	var isDeaf atomic.Bool
+	options := link.getOptions()
+	options.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := (&net.Dialer{Control: client.ConfigureTCPSocket}).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		openCount.Add(1)
+		closed := make(chan struct{})
+		recordClose := sync.OnceFunc(func() { openCount.Add(-1); close(closed) })
+		return deafConnection{countedConnection{connection.(*net.TCPConn), recordClose}, &isDeaf, closed}, nil
+	}
+	bob := localphonetest.LogIn(t, network, "Bob", options)
+	require.Positive(t, openCount.Load())
+	link.filter.Store(nil)
+	waitForTransport(t, bob.Phone, "udp4")
+	isDeaf.Store(true)
+	require.Eventually(t, bob.HasReturnedToUDP, localphonetest.Timeout, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return openCount.Load() == 0 }, timing.SpareWebSocketTimeout+10*time.Second, 10*time.Millisecond)
+}

@@ -54,3 +54,14 @@ func (p *Phone) changeTransport(now clock.Time, kind transport.Kind) {
 	p.core.ChangeTransport(now)
 	p.describeRoute()
 }
+
+// closeSpareWebSockets keeps the connections to the attachments' portals only while the phone uses them or may fall back to them.
+func (p *Phone) closeSpareWebSockets() {
+	portals, isSettled := p.core.GetSettledPortals()
+	if p.route.Kind != transport.WebSocket && p.udpRetry.trialEnd == 0 {
+		clear(portals[:])
+	}
+	if isSettled {
+		p.sockets.CloseSpareWebSockets(portals)
+	}
+}
