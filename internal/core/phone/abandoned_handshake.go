@@ -18,9 +18,11 @@ const maxAbandonedHandshakeCount = 8
 
 // abandonedHandshake is one that a portal may have answered.
 type abandonedHandshake struct {
-	portal     *topology.PortalEntry
-	idPreimage access.AttachmentID
-	sendTime   clock.Time
+	portal         *topology.PortalEntry
+	id, idPreimage access.AttachmentID
+	sendTime       clock.Time
+	// isAnswered is set once its response has arrived, which was therefore late and not lost.
+	isAnswered bool
 }
 
 // recordAbandonedHandshake must precede the replacement of the initiator of a. No call wakes a phone without a push token.
@@ -32,7 +34,31 @@ func (v *portalConnections) recordAbandonedHandshake(a *attachment) {
 	if len(h.abandonedHandshakes) == maxAbandonedHandshakeCount {
 		h.abandonedHandshakes = slices.Delete(h.abandonedHandshakes, 0, 1)
 	}
-	h.abandonedHandshakes = append(h.abandonedHandshakes, abandonedHandshake{a.portal, a.initiator.IDPreimage, a.sendTime})
+	h.abandonedHandshakes = append(h.abandonedHandshakes, abandonedHandshake{portal: a.portal, id: a.initiator.Packet.ID, idPreimage: a.initiator.IDPreimage, sendTime: a.sendTime})
+}
+
+// postponeHandshakeTimeouts follows each packet. A late response to an abandoned handshake shows that the link works and is slow. The
+// responses to the present handshakes may wait behind the frames that follow it, and further handshakes would lengthen that queue.
+func (v *portalConnections) postponeHandshakeTimeouts(now clock.Time, packet *access.Packet) {
+	h := v.phone.registration.pushState
+	if h == nil {
+		return
+	}
+	position := slices.IndexFunc(h.abandonedHandshakes, func(abandoned abandonedHandshake) bool { return abandoned.id == packet.ID })
+	if position < 0 {
+		return
+	}
+	abandoned := &h.abandonedHandshakes[position]
+	abandoned.isAnswered = abandoned.isAnswered || packet.Kind == access.PacketResponse
+	if !abandoned.isAnswered {
+		return
+	}
+	nextPacketTime := now.Add(min(now.Sub(abandoned.sendTime), 2*timing.ThinPacketTime))
+	for index := range v.attachments {
+		if a := &v.attachments[index]; a.initiator != nil && !a.isRefused() {
+			a.timer = max(a.timer, min(nextPacketTime, a.sendTime.Add(timing.MaxRoundTrip)))
+		}
+	}
 }
 
 // endAbandonedHandshakes waits for the commit, which shows that the link works, and that no abandoned request will be restored.

@@ -287,6 +287,7 @@ func (p *Phone) HandlePacket(now clock.Time, source []byte) {
 		return
 	}
 	p.visit.handleLateResponse(&packet)
+	p.visit.postponeHandshakeTimeouts(now, &packet)
 	if packet.AnswersProbe() {
 		p.visit.handleOutageProbeReply(now, &packet)
 	}

@@ -125,7 +125,7 @@ func (c *call) handleRepeatedInvite(now clock.Time, via path, delivery *signalin
 		c.repeatEnd(now, via)
 	case !via.flags.Has(wire.FlagRetransmission) && now.Sub(c.responseTime) < timing.DuplicateWindow:
 		// After a wake an invite arrives through both portals.
-	case c.hasCrossedFirstRinging(now):
+	case c.hasCrossedFirstRinging(now) || c.isResponseQueued(now):
 	case !c.phone.visit.isUrgent(now, delivery.Age) && !c.claimResponse(now, via):
 	case c.state == stateRinging:
 		c.sendMessage(now, via, record{kind: recordRinging})
@@ -138,6 +138,14 @@ func (c *call) handleRepeatedInvite(now clock.Time, via path, delivery *signalin
 // That takes a round trip between the phones, which is most of the path timeout.
 func (c *call) hasCrossedFirstRinging(now clock.Time) bool {
 	return c.state == stateRinging && c.tags[0] != 0 && now.Sub(c.startTime) < c.phone.visit.estimate.getPathTimeout()*3/4
+}
+
+// isResponseQueued reports whether the previous response may still be crossing a thin link. Each further claim would draw two
+// grants and two invites, behind which the first grant expires.
+func (c *call) isResponseQueued(now clock.Time) bool {
+	v := &c.phone.visit
+	return v.estimate.isMeasuredThin() && now.Sub(c.responseTime) < v.estimate.fullSizeRoundTrip &&
+		(!v.attachments[0].sender.IsIdle() || !v.attachments[1].sender.IsIdle())
 }
 
 func (c *call) handleRinging(now clock.Time, via path, r *record) {

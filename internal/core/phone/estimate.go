@@ -156,14 +156,18 @@ func (e *pathEstimate) mayBeThin() bool { return e.roundTrip > timing.SlowRoundT
 
 // isThin reports whether a full packet occupies the link for long, or may do so and has not been measured.
 func (e *pathEstimate) isThin() bool {
-	return e.fullSizeRoundTrip == 0 && e.mayBeThin() || e.fullSizeRoundTrip-e.getMinRoundTrip() > timing.ThinPacketTime/2
+	return e.fullSizeRoundTrip == 0 && e.mayBeThin() || e.isMeasuredThin()
+}
+
+func (e *pathEstimate) isMeasuredThin() bool {
+	return e.fullSizeRoundTrip-e.getMinRoundTrip() > timing.ThinPacketTime/2
 }
 
 // isQueueLimited reports whether a long timeout comes from a queue, which copies would lengthen: the
-// link is short, or most of a full packet's round trip is its own transmission.
+// link is short, or a full packet's own transmission takes longer than a call can wait.
 func (e *pathEstimate) isQueueLimited() bool {
 	return e.getMinRoundTrip() < timing.CopyInterval && e.variation != 0 ||
-		e.fullSizeRoundTrip-e.getMinRoundTrip() > max(e.getMinRoundTrip(), timing.MaxUnduplicatedTimeout)
+		e.fullSizeRoundTrip-e.getMinRoundTrip() > timing.MaxUnduplicatedTimeout
 }
 
 func (e *pathEstimate) isSlowerThan(roundTrip time.Duration) bool {

@@ -40,6 +40,9 @@ func (p *Portal) HandleFrame(now clock.Time, frame node.Frame) {
 		p.markRegistered(entry)
 		reply.LostPortals = p.lostPortals
 	}
+	if frame.Class == wire.ClassInvite && !p.admitInvite(now, entry, reply.Flags) {
+		return
+	}
 	p.sendFrame(now, entry, &reply)
 }
 

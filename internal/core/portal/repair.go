@@ -26,6 +26,7 @@ type repair struct {
 	acknowledgmentTime clock.Time
 	// gapExpiry is when the gaps of the session's replay window are closed, or zero.
 	gapExpiry clock.Time
+	invites   unansweredInvites
 	// timer is no later than any of those times, or the sender's.
 	timer clock.Time
 }
@@ -86,7 +87,7 @@ func (p *Portal) removeRepair(entry *attachment) {
 // been removed.
 func (p *Portal) updateRepair(entry *attachment) (isRemoved bool) {
 	r := p.repairs.find(entry)
-	r.timer = min(r.sender.GetNextTimer(), cmp.Or(r.gapExpiry, clock.Never), cmp.Or(r.policyExpiry, clock.Never))
+	r.timer = min(r.sender.GetNextTimer(), cmp.Or(r.gapExpiry, clock.Never), cmp.Or(r.policyExpiry, clock.Never), r.invites.getExpiry())
 	if entry.session.IsAcknowledgmentDue {
 		r.timer = min(r.timer, r.acknowledgmentTime)
 	}
@@ -141,13 +142,17 @@ func (p *Portal) holdPolicy(now clock.Time, entry *attachment, policy access.Rep
 	}
 }
 
-// handleAcknowledgment also holds the policy of the same packet if a frame is unacknowledged.
-func (p *Portal) handleAcknowledgment(now clock.Time, entry *attachment, acknowledgment access.Acknowledgment, policy access.RepairPolicy) {
+// handleAcknowledgment also holds the policy of request, which is from the same packet, if a frame is unacknowledged.
+func (p *Portal) handleAcknowledgment(now clock.Time, entry *attachment, acknowledgment access.Acknowledgment, request *access.Request) {
 	if r := p.repairs.find(entry); r != nil {
-		if !r.sender.IsIdle() {
-			p.holdPolicy(now, entry, policy)
+		wasIdle := r.sender.IsIdle()
+		if !wasIdle {
+			p.holdPolicy(now, entry, request.Lease.Policy)
 		}
 		r.sender.HandleAcknowledgment(now, &p.repairs.pool, r.policy, acknowledgment)
+		if request.Kind == access.MessageFrame || !wasIdle && r.sender.IsIdle() {
+			r.invites = unansweredInvites{}
+		}
 		p.transmitPackets(now, entry)
 	}
 }
@@ -178,6 +183,9 @@ func (p *Portal) transmitPackets(now clock.Time, entry *attachment) (isRemoved b
 	}
 	if now >= r.policyExpiry {
 		r.policyExpiry = 0
+	}
+	if now >= r.invites.getExpiry() {
+		r.invites = unansweredInvites{}
 	}
 	r.sender.Transmit(now, &p.repairs.pool, r.policy, &entry.session, func(outgoing *access.Outgoing) {
 		p.socket.SendPacket(entry.endpoint, outgoing.GetPacket())

@@ -43,7 +43,7 @@ func (p *Portal) openRequest(now clock.Time, from access.Endpoint, entry *attach
 	if !isWellFormed {
 		*request = access.Request{}
 	}
-	p.handleAcknowledgment(now, entry, incoming.Acknowledgment, request.Lease.Policy)
+	p.handleAcknowledgment(now, entry, incoming.Acknowledgment, request)
 	switch {
 	case incoming.Message == nil:
 		p.scheduleAcknowledgment(now, entry)

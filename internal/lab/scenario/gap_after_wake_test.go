@@ -21,7 +21,7 @@ func requirePromptRingAfterGap(t *testing.T, network *simnet.Network, alice, bob
 	uplink.Remove()
 	downlink.Remove()
 	network.Run(500 * time.Millisecond)
-	require.True(t, network.RunUntil(alice.Call(bob).HasRung, 2*time.Second))
+	require.True(t, network.RunUntil(alice.Call(bob).HasRung, 2*time.Second), "the call is late")
 }
 
 func TestGapAfterWakeNeedsNoRegistration(t *testing.T) {

@@ -1,31 +1,81 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 func TestAwakeCalleeOnAThinLinkRingsPromptly(t *testing.T) {
 	t.Parallel()
+	for _, roundTrip := range []time.Duration{300 * time.Millisecond, time.Second} {
+		for _, bitRate := range []float64{10_000, 16_000} {
+			t.Run(fmt.Sprintf("%s at %.0f bit/s", roundTrip, bitRate), func(t *testing.T) {
+				t.Parallel()
+				network, alice, bob := startSixPortalPair(t, roundTrip, 0)
+				bob.BitRate = bitRate
+				bob.Roam(bob.GetPortals()[0].GetLocation())
+				network.Run(time.Minute)
+				require.True(t, network.RunUntil(alice.Call(bob).HasRung, 10*time.Second), "the call is late")
+			})
+		}
+	}
+}
+
+func TestAwakeCalleeRingsPromptlyOnALinkThatHasBecomeThin(t *testing.T) {
+	t.Parallel()
 	knownissue.ExpectFailure(t, "the call is late", func(t *testing.T) {
 		network, alice, bob := startSixPortalPair(t, time.Second, 0)
+		network.Run(time.Minute)
 		bob.BitRate = 10_000
 		network.Run(time.Minute)
 		require.True(t, network.RunUntil(alice.Call(bob).HasRung, 10*time.Second), "the call is late")
 	})
 }
 
+// requirePromptFirstWake calls a phone whose link has fallen to bitRate since its suspension.
+func requirePromptFirstWake(t *testing.T, bitRate float64) {
+	t.Helper()
+	network, alice, bob := startSixPortalPair(t, 300*time.Millisecond, 0)
+	suspendPhone(t, network, bob)
+	bob.BitRate = bitRate
+	network.Run(traceLifetime)
+	call := alice.Call(bob)
+	require.True(t, network.RunUntil(call.HasRung, 5*time.Second), "the call is late")
+	require.NoError(t, call.Cancel())
+	network.Run(traceLifetime)
+	requireOnlyUsedAttachments(t, network, bob)
+}
+
 func TestFirstWakeOnAThinLinkRingsPromptly(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "the call is late", func(t *testing.T) {
-		network, alice, bob := startSixPortalPair(t, 300*time.Millisecond, 0)
-		suspendPhone(t, network, bob)
-		bob.BitRate = 20_000
-		network.Run(traceLifetime)
-		require.True(t, network.RunUntil(alice.Call(bob).HasRung, 5*time.Second), "the call is late")
-	})
+	requirePromptFirstWake(t, 20_000)
+	requirePromptFirstWake(t, 16_000)
+}
+
+func TestFirstWakeAtTenKilobitsRingsPromptly(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the call is late", func(t *testing.T) { requirePromptFirstWake(t, 10_000) })
+}
+
+// The portals drop some of the caller's retransmissions, so their own repetitions and the remaining ones must cover the gap.
+func TestCallRingsSoonAfterAShortGapOfTheDownlink(t *testing.T) {
+	t.Parallel()
+	runCase := newSweep(t)
+	for gapDuration := 100 * time.Millisecond; gapDuration <= 1600*time.Millisecond; gapDuration += 250 * time.Millisecond {
+		runCase(gapDuration.String(), func(t *testing.T) {
+			t.Parallel()
+			network, alice, bob := startSixPortalPair(t, 60*time.Millisecond, 0)
+			network.Run(traceLifetime)
+			gap, call := network.Drop(simnet.To(bob)), alice.Call(bob)
+			network.Run(gapDuration)
+			gap.Remove()
+			require.True(t, network.RunUntil(call.HasRung, 500*time.Millisecond))
+		})
+	}
 }

@@ -71,6 +71,9 @@ const (
 	// DefaultRepairTimeout applies while a portal has no policy. A mobile link acknowledges within it, and on a satellite link the
 	// first three transmissions still ring in time.
 	DefaultRepairTimeout = 200 * time.Millisecond
+	// RepeatedInviteInterval separates a caller's retransmissions at a portal that is repeating an invite itself. Every second one
+	// passes, and so falls between the portal's own.
+	RepeatedInviteInterval = 3 * DefaultRepairTimeout
 	// MaxUnduplicatedTimeout is the longest repair timeout of which a call can afford two and still ring
 	// in time. On a longer link, packets are duplicated in advance.
 	MaxUnduplicatedTimeout = 400 * time.Millisecond
