@@ -79,3 +79,32 @@ func TestCallRingsSoonAfterAShortGapOfTheDownlink(t *testing.T) {
 		})
 	}
 }
+
+func TestCalledPhoneAtSixKilobitsSuspendsInTime(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the suspension is late", func(t *testing.T) {
+		network, alice, bob := startSixPortalPair(t, 300*time.Millisecond, 0)
+		suspendPhone(t, network, bob)
+		bob.BitRate = 6000
+		network.Run(traceLifetime)
+		call := alice.Call(bob)
+		deadline := network.GetTime() + 30*time.Second
+		network.RunUntil(call.HasRung, 10*time.Second)
+		require.NoError(t, call.Cancel())
+		require.True(t, network.RunUntil(bob.IsRegistered, deadline-network.GetTime()), "the suspension is late")
+		require.NoError(t, bob.StartSuspension())
+		require.True(t, network.RunUntil(bob.IsSuspended, deadline-network.GetTime()), "the suspension is late")
+	})
+}
+
+func TestLongAnswerConnectsPromptlyOnALinkThatHasBecomeThin(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the answer is late", func(t *testing.T) {
+		network, alice, bob := startSixPortalPair(t, 300*time.Millisecond, 0)
+		alice.BitRate = 10_000
+		call := startCall(t, alice, bob, simnet.CallOptions{DescriptionSize: 5800, Timeout: 2 * time.Minute})
+		network.WaitUntil(call.HasRung)
+		require.NoError(t, call.Answer())
+		require.True(t, network.RunUntil(call.IsConnected, 15*time.Second), "the answer is late")
+	})
+}
