@@ -11,20 +11,22 @@ packet could state its repair policy. At 10 kbit/s they take 8.6 s, and the gran
   and erases the two times after 2 s. A phone that responds, such as a hotline in a rush, is not limited. A keepalive is no response: counting it let 3 of 20 calls fill the link again.
 - **A callee that has measured a thin link does not respond to a copy while its previous response is unacknowledged,** for at most the round trip of a full packet.
 - **Neither end sends copies in advance if a full packet takes over 400 ms.** The earlier rule also required it to take longer than the round trip, which a link of 10 kbit/s and 1 s missed.
-- **A late response to an abandoned handshake postpones the timeouts of the present ones,** and so does each frame that follows it, by up to 1 s and to at most 3.5 s in all.
+- **A wake that has switched its portals returns to the first pair at a late response,** if that is from the portal which has forwarded its request, and the second pair has not answered. Only one of the two requests
+  can commit. If that is the second, the first meets a conflict and is replaced.
+- **Any other late response postpones the timeouts of the present handshakes,** and so does each frame that follows it, by up to 1 s and to at most 3.5 s in all. With two portals at 16 kbit/s, a first wake rings after 3 s, and after 11 s without this rule.
 
 ## Measurements
 
-Each cell is the mean time to the ring and the ringback in virtual time, before and after. Thin links had 20 calls each, or 60 with loss, and a call counts as at most 30 s. The sleeping phone's link became thin during its sleep.
+Each cell is the mean time to the ring and the ringback in virtual time, before and after. Thin links had 20 calls each, or 60 with loss, and a call counts as at most 30 s. The region had six portals. The sleeping phone's link became thin during its sleep.
 
 | Callee's link | Awake | First wake |
 | --- | --- | --- |
-| 10 kbit/s, 0.3 s | 22.5 s, 3.4 s | 27.8 s, 27.8 s |
-| 10 kbit/s, 1 s | 26.4 s, 6.1 s | 18.3 s, 18.5 s |
-| 16 kbit/s, 0.3 s | 2.5 s, 1.7 s | 19.9 s, 4.6 s |
+| 10 kbit/s, 0.3 s | 22.5 s, 3.4 s | 27.8 s, 1.9 s |
+| 10 kbit/s, 1 s | 26.4 s, 6.1 s | 18.3 s, 4.0 s |
+| 16 kbit/s, 0.3 s | 2.5 s, 1.7 s | 19.9 s, 1.3 s |
 | 16 kbit/s, 1 s | 22.7 s, 3.0 s | 3.4 s, 3.3 s |
-| 20 kbit/s, 0.3 s | 1.2 s, 1.0 s | 12.2 s, 4.0 s |
-| 20 kbit/s, 0.6 s, 5% loss | 2.4 s, 1.9 s | 13.5 s, 4.5 s |
+| 20 kbit/s, 0.3 s | 1.2 s, 1.0 s | 12.2 s, 1.2 s |
+| 20 kbit/s, 0.6 s, 5% loss | 2.4 s, 1.9 s | 13.5 s, 1.8 s |
 
 The awake phone of the later figures had roamed to its link. In the earlier ones its link had become thin a minute before the call, by when about 19 of 20 phones had measured it.
 
@@ -35,12 +37,12 @@ Of those 6,400 calls, 519 took over 2 s before and 523 afterward, nearly all wit
 
 - **Forwarding no retransmission while the portal repeats an invite** gave 4.6 s at 10 kbit/s and 1 s. After a gap on a link with 5% loss, it made 6 of 400 calls late instead of none.
 - **Postponing a handshake for any packet of an abandoned one** also did so after a lost response. At 15% loss, the slowest wake then took 6 s instead of 3.9 s.
-- **No copies on an unmeasured link with a round trip over 2 s** left the first wake at 10 kbit/s at 17 to 22 s.
+- **No copies on an unmeasured link with a round trip over 2 s** left the first wake at 10 kbit/s at 17 to 22 s, before wakes returned to their first portals.
 
 ## What remains
 
-At 10 kbit/s, a wake abandons its first handshakes just before their responses arrive. Its first portals then fill the link with frames that it cannot open. The phone would have to keep those handshakes, and return to them
-at a late response. A phone also does not measure a full packet again once it has found its link fast.
+At 10 kbit/s, a wake cannot return to its first handshakes if it has switched twice before their responses arrive, or has repeated them at the same portals. Those portals then fill the link with frames that it cannot open.
+A phone also does not measure a full packet again once it has found its link fast.
 
 After a long gap, a phone without a push can only poll. A prompt ring needs a packet every second for as long as coverage is missing. That would keep the radio on, and a phone could not tell that silence
 from a portal whose socket overflows, so its backoff is unchanged.

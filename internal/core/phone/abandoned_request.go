@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
-	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -16,10 +15,8 @@ import (
 
 // abandonedRequest is the first request of a wake, and the handshakes that it names.
 type abandonedRequest struct {
-	request request
-	portals [2]*topology.PortalEntry
-	seeds   [2]crypt.LayerKey
-	ids     [2]access.AttachmentID
+	request     request
+	attachments [2]attachment
 	// successorID is the ID of the request that has replaced it.
 	successorID uint64
 }
@@ -31,12 +28,11 @@ func (v *portalConnections) copyAbandonedRequest() *abandonedRequest {
 	if g.pushState == nil || g.request == nil || g.request.route.reserved != bothAttachments || g.login.portalSwitchCount > 0 {
 		return nil
 	}
-	abandoned := &abandonedRequest{request: *g.request}
-	for index := range v.attachments {
-		a := &v.attachments[index]
-		abandoned.portals[index], abandoned.seeds[index], abandoned.ids[index] = a.portal, a.initiator.Hello.Seed, a.initiator.Packet.ID
-	}
-	return abandoned
+	return &abandonedRequest{request: *g.request, attachments: v.attachments}
+}
+
+func (r *abandonedRequest) getIDs() []access.AttachmentID {
+	return []access.AttachmentID{r.attachments[0].initiator.Packet.ID, r.attachments[1].initiator.Packet.ID}
 }
 
 // keepAbandonedRequest replaces the kept request with abandoned, which may be nil. It must follow the start of the next request.
@@ -44,7 +40,7 @@ func (v *portalConnections) keepAbandonedRequest(abandoned *abandonedRequest) {
 	v.discardAbandonedRequest()
 	if next := v.phone.registration.request; abandoned != nil && next != nil {
 		v.phone.registration.pushState.abandonedRequest, abandoned.successorID = abandoned, next.id
-		for _, id := range abandoned.ids {
+		for _, id := range abandoned.getIDs() {
 			v.trackAttachment(id, true)
 		}
 	}
@@ -66,19 +62,36 @@ func (v *portalConnections) discardFallbackPortals() {
 func (v *portalConnections) discardAbandonedRequest() {
 	v.discardFallbackPortals()
 	if abandoned := v.findAbandonedRequest(); abandoned != nil {
-		for _, id := range abandoned.ids {
+		for _, id := range abandoned.getIDs() {
 			v.trackAttachment(id, false)
 		}
 		*abandoned, v.phone.registration.pushState.abandonedRequest = abandonedRequest{}, nil
 	}
 }
 
-// handleLateResponse discards the abandoned request if packet answers one of its handshakes. A slow radio or an overloaded portal has then
-// caused the switch, and two further handshakes would cost more than a registration.
-func (v *portalConnections) handleLateResponse(packet *access.Packet) {
-	if abandoned := v.findAbandonedRequest(); abandoned != nil && packet.Kind == access.PacketResponse && slices.Contains(abandoned.ids[:], packet.ID) {
-		v.discardAbandonedRequest()
+// handleLateResponse discards the abandoned request if packet answers one of its handshakes. A slow link or an overloaded portal has then
+// caused the switch, and two further handshakes would cost more than a registration. If packet is from the portal that has forwarded the request,
+// and is the first response, the phone resumes the abandoned handshakes. Their frames would otherwise fill a thin link for nothing.
+func (v *portalConnections) handleLateResponse(now clock.Time, packet *access.Packet) {
+	g, kept := &v.phone.registration, v.findAbandonedRequest()
+	if kept == nil || packet.Kind != access.PacketResponse || !slices.Contains(kept.getIDs(), packet.ID) {
+		return
 	}
+	abandoned := *kept
+	v.discardAbandonedRequest()
+	ids := abandoned.getIDs()
+	if packet.ID != ids[0] || !g.needsFirstPacket() || v.getReserved() != bothAttachments || g.request == nil || g.request.id != abandoned.successorID {
+		return
+	}
+	g.pushState.abandonedHandshakes = slices.DeleteFunc(g.pushState.abandonedHandshakes, func(h abandonedHandshake) bool { return slices.Contains(ids, h.id) })
+	for index := range v.attachments {
+		v.closeAttachment(index)
+		a := &v.attachments[index]
+		*a = abandoned.attachments[index]
+		a.timer = now.Add(now.Sub(a.sendTime))
+		v.trackAttachment(ids[index], true)
+	}
+	g.request, g.requestTimer = &abandoned.request, clock.Never
 }
 
 // restoreAbandonedRequest repeats the abandoned handshakes if reply shows that their request has committed, and reports whether it did.
@@ -103,8 +116,8 @@ func (v *portalConnections) restoreAbandonedRequest(now clock.Time, reply *signa
 		}
 		v.sendDetach(index)
 		v.closeAttachment(index)
-		a, hello := &v.attachments[index], access.Hello{Seed: abandoned.seeds[index], IsRetry: true}
-		a.portal, a.timer, a.unansweredCount = abandoned.portals[index], now, 2
+		a, hello := &v.attachments[index], access.Hello{Seed: abandoned.attachments[index].initiator.Hello.Seed, IsRetry: true}
+		a.portal, a.timer, a.unansweredCount = abandoned.attachments[index].portal, now, 2
 		if v.createInitiator(now, a, hello) {
 			a.reserveToken(a.initiator.Hello.DeriveStatedSecret())
 		}

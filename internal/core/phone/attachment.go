@@ -286,7 +286,7 @@ func (p *Phone) HandlePacket(now clock.Time, source []byte) {
 		p.handleDeparturePacket(&packet)
 		return
 	}
-	p.visit.handleLateResponse(&packet)
+	p.visit.handleLateResponse(now, &packet)
 	p.visit.postponeHandshakeTimeouts(now, &packet)
 	if packet.AnswersProbe() {
 		p.visit.handleOutageProbeReply(now, &packet)

@@ -39,9 +39,8 @@ func TestAwakeCalleeRingsPromptlyOnALinkThatHasBecomeThin(t *testing.T) {
 }
 
 // requirePromptFirstWake calls a phone whose link has fallen to bitRate since its suspension.
-func requirePromptFirstWake(t *testing.T, bitRate float64) {
+func requirePromptFirstWake(t *testing.T, network *simnet.Network, alice, bob *simnet.Phone, bitRate float64) {
 	t.Helper()
-	network, alice, bob := startSixPortalPair(t, 300*time.Millisecond, 0)
 	suspendPhone(t, network, bob)
 	bob.BitRate = bitRate
 	network.Run(traceLifetime)
@@ -54,13 +53,25 @@ func requirePromptFirstWake(t *testing.T, bitRate float64) {
 
 func TestFirstWakeOnAThinLinkRingsPromptly(t *testing.T) {
 	t.Parallel()
-	requirePromptFirstWake(t, 20_000)
-	requirePromptFirstWake(t, 16_000)
+	for _, bitRate := range []float64{20_000, 16_000, 10_000} {
+		network, alice, bob := startSixPortalPair(t, 300*time.Millisecond, 0)
+		requirePromptFirstWake(t, network, alice, bob, bitRate)
+	}
 }
 
-func TestFirstWakeAtTenKilobitsRingsPromptly(t *testing.T) {
+// The phone repeats its handshakes, because the region has no other portals.
+func TestFirstWakeOnAThinLinkRingsPromptlyWithTwoPortals(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "the call is late", func(t *testing.T) { requirePromptFirstWake(t, 10_000) })
+	network, alice, bob := startPair(t)
+	requirePromptFirstWake(t, network, alice, bob, 16_000)
+}
+
+func TestFirstWakeAtTenKilobitsRingsPromptlyAfterAFastLink(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the call is late", func(t *testing.T) {
+		network, alice, bob := startSixPortalPair(t, 60*time.Millisecond, 0)
+		requirePromptFirstWake(t, network, alice, bob, 10_000)
+	})
 }
 
 // The portals drop some of the caller's retransmissions, so their own repetitions and the remaining ones must cover the gap.
