@@ -5,4 +5,4 @@
 - **Cause.** The caller's retransmissions, the callee's claims for each of them and copies in advance queued ahead of the grant, or of the responses to the wake's handshakes.
 - **Fix.** Portals limit the retransmissions to a phone that has not responded, the phone adds less to the queue, and a wake uses a late response. [Thin links](../thin-links.md) has the rules, the measurements and what remains.
 - **Cost.** A portal keeps two times for up to 2 s after an unanswered invite.
-- **Tests.** `TestAwakeCalleeOnAThinLinkRingsPromptly`, `TestFirstWakeOnAThinLinkRingsPromptly`, `TestFirstWakeOnAThinLinkRingsPromptlyWithTwoPortals`, `TestCallRingsSoonAfterAShortGapOfTheDownlink`.
+- **Tests.** `TestAwakeCalleeOnAThinLinkRingsPromptly`, `TestFirstWakeOnAThinLinkRingsPromptly`, `TestFirstWakeOnAThinLinkRingsPromptlyWithThreePortals`, `TestCallRingsSoonAfterAShortGapOfTheDownlink`.
