@@ -41,7 +41,7 @@ func (p *Phone) CreateReferral(operator Address, note [16]byte) (referral []byte
 }
 
 // ProbeOperator sends operator an attempt that its phone ignores, but that wakes a sleeping one. It reports whether that member's
-// lighthouses have taken the attempt, which takes 11 s if they are down. After an error their state is unknown.
+// lighthouses have taken the attempt, which takes 11 s if they or the phone's own are down. After an error their state is unknown.
 func (p *Phone) ProbeOperator(ctx context.Context, operator Address) (isDelivered bool, err error) {
 	var id phone.CallID
 	var reason phone.Reason

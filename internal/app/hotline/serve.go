@@ -68,13 +68,17 @@ func (t *term) checkReachability() {
 			sleep(t.ctx, delay)
 			continue
 		}
-		ctx, cancel := context.WithTimeout(t.ctx, timing.RegistrationCheckTimeout)
-		err := t.phone.CheckRegistration(ctx)
-		if cancel(); err == nil {
+		if t.checkRegistration(timing.RegistrationCheckTimeout) == nil {
 			t.recordReachability()
 		}
 		sleep(t.ctx, timing.HotlineTick)
 	}
+}
+
+func (t *term) checkRegistration(timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(t.ctx, timeout)
+	defer cancel()
+	return t.phone.CheckRegistration(ctx)
 }
 
 // followCuts tells the queue which operators are behind a cut. It cannot take a caller's word for that.
@@ -178,12 +182,18 @@ func (t *term) closeCall(call *client.Call) {
 	}
 }
 
+// probeOperator also checks the hotline's own lighthouses, because their outage fails a probe as that of the operator's does.
 func (t *term) probeOperator(operator string) {
-	result := queue.ProbeInconclusive
+	result, checkResult := queue.ProbeInconclusive, make(chan error, 1)
+	checkTimer := time.AfterFunc(timing.ProbeCheckDelay, func() { checkResult <- t.checkRegistration(timing.ProbeCheckTimeout) })
 	address, _ := client.ParseAddress(operator) // ProbeOperator refuses the zero address.
-	if isDelivered, err := t.phone.ProbeOperator(t.ctx, address); isDelivered {
+	isDelivered, err := t.phone.ProbeOperator(t.ctx, address)
+	switch hasCheckStarted := !checkTimer.Stop(); {
+	case isDelivered:
 		result = queue.ProbeDelivered
-	} else if err == nil {
+	case hasCheckStarted && <-checkResult != nil:
+		result = queue.ProbeOwnGroupDown
+	case err == nil:
 		result = queue.ProbeGroupDown
 	}
 	if t.ctx.Err() == nil {

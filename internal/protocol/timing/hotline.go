@@ -53,6 +53,9 @@ const (
 	OperatorReportDelay = OperatorReportInterval + 10*time.Second
 	// OperatorProbeInterval separates a hotline's probes of its operators. Each takes up to 10 of its 24 invite frames a second.
 	OperatorProbeInterval = time.Second
+	// ProbeCheckDelay is how long a probe may be without a receipt until the hotline checks its own lighthouses, and ProbeCheckTimeout how
+	// long they then have. The check ends before the probe, so the end of their outage cannot look like an outage of the operator's.
+	ProbeCheckDelay, ProbeCheckTimeout = 2 * time.Second, 6 * time.Second
 	// LogoutWakeTimeout is the longest time for which a sleeping operator's logout waits for the wake that lets it report.
 	LogoutWakeTimeout = 5 * time.Second
 	// OperatorPauseLimit is how long a paused operator keeps the hotline open.
@@ -96,6 +99,12 @@ const (
 // exchangeTime is how long the other instance took to respond to the previous batch.
 func GetStandbyTimeout(exchangeTime time.Duration) time.Duration {
 	return min(max(3*exchangeTime, StandbyTimeout), MaxStandbyTimeout)
+}
+
+// GetProbeRetryDelay returns the delay after a failed probe that follows failureCount others. A group without a leader records the
+// attempts of the last 5 minutes at its repair, and these must fit the operator's inbox.
+func GetProbeRetryDelay(failureCount int) time.Duration {
+	return min(QueueRetryInterval<<min(failureCount, 4), 30*time.Second)
 }
 
 // GetReceiptInterval returns the least interval of each receipt at a hotline with callbackCount pending callbacks. All receipts

@@ -24,10 +24,10 @@ func TestFirstCallerKeepsItsTurnThroughAnOutageOfTheOperatorsGroup(t *testing.T)
 	referral := s.join(1, EffectReferral)
 	s.join(2, EffectPosition)
 	s.failReferral(referral)
-	for range 3 {
+	for failureCount := range 3 {
 		s.HandleProbeResult(s.now, "first", ProbeGroupDown)
 		require.False(t, s.GetStatus(s.now).IsOpen)
-		s.run(timing.QueueRetryInterval)
+		s.run(timing.QueueRetryInterval << failureCount)
 		s.takeEffect(EffectProbe)
 	}
 	s.HandleProbeResult(s.now, "first", ProbeDelivered)

@@ -18,7 +18,9 @@ const (
 	// ProbeInconclusive says nothing about the operator.
 	ProbeInconclusive ProbeResult = iota
 	ProbeDelivered
+	// ProbeGroupDown is a failure while the hotline's own lighthouses work, and ProbeOwnGroupDown one while they do not.
 	ProbeGroupDown
+	ProbeOwnGroupDown
 )
 
 // probeState is the part of an operator that schedules its probes.
@@ -26,7 +28,9 @@ type probeState struct {
 	// probeTime is zero unless a probe is scheduled.
 	probeTime time.Time
 	isProbing bool
-	// isSuspected is set from a referral that has failed early to the result of the next probe. isGroupDown is set by that result.
+	// failureCount is the number of consecutive probes that had to be repeated.
+	failureCount int
+	// isSuspected is set from a referral that has failed early to the next probe that leaves the hotline's group. isGroupDown is set by its result.
 	isSuspected, isGroupDown bool
 }
 
@@ -76,12 +80,15 @@ func (q *Queue) HandleProbeResult(now time.Time, address string, result ProbeRes
 	if o == nil {
 		return
 	}
-	o.isProbing, o.isSuspected = false, false
+	o.isProbing, o.isSuspected = false, result == ProbeOwnGroupDown && (o.isSuspected || o.isGroupDown)
 	if result != ProbeInconclusive {
 		o.isGroupDown = result == ProbeGroupDown
 	}
-	if o.isGroupDown || result == ProbeInconclusive && now.Before(o.busyTime) {
-		o.probeTime = now.Add(timing.QueueRetryInterval)
+	if o.isGroupDown || o.isSuspected || result != ProbeDelivered && now.Before(o.busyTime) {
+		o.probeTime = now.Add(timing.GetProbeRetryDelay(o.failureCount))
+		o.failureCount++
+	} else {
+		o.failureCount = 0
 	}
 	q.dispatchRequests(now)
 }

@@ -277,7 +277,7 @@ func (m *model) listActions() map[string]func(*rapid.T) {
 			if len(m.probedOperators) == 0 {
 				t.Skip("no probe is pending")
 			}
-			m.finishProbe(ProbeResult(rapid.IntRange(0, 2).Draw(t, "result")))
+			m.finishProbe(ProbeResult(rapid.IntRange(0, int(ProbeOwnGroupDown)).Draw(t, "result")))
 		},
 		"wait": func(t *rapid.T) {
 			m.advanceTime(rapid.SampledFrom([]time.Duration{timing.HotlineTick, 3 * time.Second, 30 * time.Second, 4 * time.Minute}).Draw(t, "duration"))
