@@ -26,6 +26,9 @@ func (p *Phone) screenCaller(_ *phone.Phone, caller phone.Caller) phone.Screenin
 	if caller.Referral != nil {
 		return p.screenReferral(&caller, screening)
 	}
+	if o := &p.hotline.operator; screening == phone.ScreeningRing && o.isLoggingOut && o.isReporting {
+		return phone.ScreeningDefer // The core does not know of the logout until the report has ended.
+	}
 	return screening
 }
 

@@ -44,8 +44,7 @@ func (p *Phone) runLogin(ctx context.Context, start func(clock.Time, lifecycle.R
 
 // Logout ends all calls and removes the registration, so that the network holds no route to this
 // device and sends it no push. It also works while the phone is suspended. If ctx ends first, the phone
-// keeps trying until it is closed or logs in. An operator's phone first takes up to a second to tell its hotline,
-// and a sleeping one up to 5 s more to wake.
+// keeps trying until it is closed or logs in. An operator's phone first takes up to a second to tell its hotline, if it is awake.
 func (p *Phone) Logout(ctx context.Context) error {
 	hasReported := p.reportLogout(ctx)
 	return p.runLifecycleOperation(ctx, func(now clock.Time, handleResult lifecycle.ResultHandler) *lifecycle.Operation {

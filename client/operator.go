@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/core/phone/lifecycle"
@@ -323,32 +322,21 @@ func (p *Phone) startClosingReport(now clock.Time) {
 	o.isReporting, o.refreshTime = err == nil, 0
 }
 
-// reportLogout tells an operator's hotline to send no caller, and waits briefly for its confirmation. It first wakes a sleeping phone, for
-// at most half of the time that ctx has left. It reports whether it has set isLoggingOut.
+// reportLogout tells the hotline of an awake operator to send no caller, and waits briefly for its confirmation. It reports whether
+// it has set isLoggingOut.
 func (p *Phone) reportLogout(ctx context.Context) (hasReported bool) {
-	o, wakeTimeout := &p.hotline.operator, timing.LogoutWakeTimeout
-	if deadline, exists := ctx.Deadline(); exists {
-		wakeTimeout = min(wakeTimeout, time.Until(deadline)/2-timing.CloseTimeout)
-	}
+	o := &p.hotline.operator
 	_ = p.runStep(func(now clock.Time) error { // The logout reports a closed phone.
-		saved := p.store.state.Operator
-		mayWake := wakeTimeout > 0 && ctx.Err() == nil && p.options.PreviewCall == nil
-		if presences[saved.State] != hotline.PresenceSignedOut && (p.getState() == lifecycle.StateOnline || mayWake && p.lifecycle.Wake(now)) {
-			hasReported, o.isLoggingOut, saved.IsConfirmed = true, true, false // The hotline will have another state until the next report.
+		if hasReported = presences[p.store.state.Operator.State] != hotline.PresenceSignedOut && p.getState() == lifecycle.StateOnline; hasReported {
+			saved := p.store.state.Operator
+			o.isLoggingOut, saved.IsConfirmed = true, false // The hotline will have another state until the next report.
 			p.saveOperator(saved)
-		}
-		return nil
-	})
-	if !hasReported {
-		return false
-	}
-	p.waitWhilePending(ctx, wakeTimeout, func(clock.Time) bool { return p.lifecycle.IsWaking() && o.isLoggingOut })
-	_ = p.runStep(func(now clock.Time) error { // As above.
-		if o.isLoggingOut {
 			p.startClosingReport(now)
 		}
 		return nil
 	})
-	p.waitWhilePending(ctx, timing.CloseTimeout, func(clock.Time) bool { return o.isReporting && o.isLoggingOut })
-	return true
+	if hasReported {
+		p.waitWhilePending(ctx, timing.CloseTimeout, func(clock.Time) bool { return o.isReporting && o.isLoggingOut })
+	}
+	return hasReported
 }

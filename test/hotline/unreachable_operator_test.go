@@ -46,17 +46,6 @@ func TestOperatorWhoseGroupIsDownClosesTheHotline(t *testing.T) {
 	answerNext(t, localphonetest.Member{Phone: operator, Profile: profile}, call, "offer")
 }
 
-func TestOperatorWhoLogsOutWhileAsleepClosesTheHotline(t *testing.T) {
-	clustertest.SkipIfShort(t)
-	t.Parallel()
-	f, suspendPhone := startPushFixture(t)
-	operator, server, ctx := f.addOperators(1)[0], f.serve(), localphonetest.NewContext(t)
-	f.setState(client.OperatorAvailable, operator)
-	require.NoError(t, suspendPhone(ctx, operator))
-	require.NoError(t, operator.Logout(ctx))
-	server.requireQueueStatus(5*time.Second, "the hotline stays open", isClosed)
-}
-
 func TestOperatorWhoSuspendsDuringALongOutageIsFreeAfterIt(t *testing.T) {
 	clustertest.SkipIfShort(t)
 	t.Parallel()

@@ -55,9 +55,8 @@ const (
 	OperatorProbeInterval = time.Second
 	// ProbeCheckDelay is how long a probe may be without a receipt until the hotline checks its own lighthouses, and ProbeCheckTimeout how
 	// long they then have. The check ends before the probe, so the end of their outage cannot look like an outage of the operator's.
-	ProbeCheckDelay, ProbeCheckTimeout = 2 * time.Second, 6 * time.Second
-	// LogoutWakeTimeout is the longest time for which a sleeping operator's logout waits for the wake that lets it report.
-	LogoutWakeTimeout = 5 * time.Second
+	ProbeCheckDelay   = 2 * time.Second
+	ProbeCheckTimeout = 6 * time.Second
 	// OperatorPauseLimit is how long a paused operator keeps the hotline open.
 	OperatorPauseLimit = 15 * time.Minute
 
