@@ -61,10 +61,15 @@ func (v *portalConnections) postponeHandshakeTimeouts(now clock.Time, packet *ac
 	}
 }
 
-// endAbandonedHandshakes waits for the commit, which shows that the link works, and that no abandoned request will be restored.
+// endAbandonedHandshakes waits for the commit, or for a confirmed proof, because nothing commits during a cut. Either shows that the link
+// works, and that no abandoned request will be restored.
 func (v *portalConnections) endAbandonedHandshakes(now clock.Time) {
 	g := &v.phone.registration
-	if g.pushState == nil || g.binding.attachments == 0 || g.request != nil && !g.request.isCommitted {
+	if g.pushState == nil || len(g.pushState.abandonedHandshakes) == 0 {
+		return
+	}
+	isCommitted := g.binding.attachments != 0 && (g.request == nil || g.request.isCommitted)
+	if !isCommitted && !slices.ContainsFunc(v.attachments[:], func(a attachment) bool { return a.isEstablished && a.proofState == proofConfirmed }) {
 		return
 	}
 	for _, abandoned := range g.pushState.abandonedHandshakes {

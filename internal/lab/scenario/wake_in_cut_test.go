@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -52,4 +53,19 @@ func TestOutsiderStaysUnregisteredInACut(t *testing.T) {
 	for _, portal := range p.GetPortals() {
 		require.False(t, portal.HasRegisteredAttachment(p))
 	}
+}
+
+// On this link the phone abandons handshakes whose initial leases would last until about traceLifetime after the wake.
+func TestWakeInACutEndsItsAbandonedHandshakes(t *testing.T) {
+	t.Parallel()
+	network := startHomes(t, newHomesConfig())
+	p := member{0, plainRegion}.register(network, "callee")
+	p.ExtraDelay = 750 * time.Millisecond
+	network.Run(time.Minute)
+	suspendPhone(t, network, p)
+	network.Run(traceLifetime)
+	network.CutRegion(plainRegion)
+	p.Wake()
+	network.Run(timing.InitialLeaseDuration)
+	requireOnlyUsedAttachments(t, network, p)
 }
