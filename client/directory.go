@@ -31,6 +31,8 @@ type knownDirectory struct {
 	fallback  topology.Fallback
 	// home is that of the membership when the profile was read.
 	home topology.Home
+	// hasUntrustedCache is set if the profile has the directory of an earlier login, but bootstrap has retired the key that signed it.
+	hasUntrustedCache bool
 }
 
 // readKnownDirectory ignores a missing or corrupt cache, which the phone downloads again.
@@ -48,6 +50,8 @@ func (p *Profile) readKnownDirectory() (known knownDirectory, err error) {
 		if cache, fallback, err := topology.ParseProfileCache(encoded, bootstrap); err == nil {
 			known.fallback = fallback
 			known.setCache(cache)
+		} else {
+			known.hasUntrustedCache = topology.HasStoredCleartext(encoded)
 		}
 	}
 	if known.cache == nil {
@@ -100,6 +104,11 @@ func (p *Profile) readDirectory() (*topology.Directory, error) {
 
 // isComplete reports whether the directory has the keys with which a phone registers.
 func (k *knownDirectory) isComplete() bool { return len(k.directory.Slots) > 0 }
+
+// isFirstLogin reports whether the profile has never had the portals of a directory, whose key only a login supplies.
+func (k *knownDirectory) isFirstLogin() bool {
+	return !k.hasUntrustedCache && (k.cache == nil || !k.cache.HasCleartext())
+}
 
 func (k *knownDirectory) setCache(cache *topology.DirectoryCache) {
 	k.cache = cache
@@ -169,8 +178,12 @@ func (k *knownDirectory) setBootstrap(bootstrap *topology.Bootstrap, earlierFile
 
 // isBootstrapAhead reports whether a bootstrap file may lead to portals of region that the phone does not know.
 func (k *knownDirectory) isBootstrapAhead(region *topology.Region) bool {
+	version := k.directory.Version
+	if k.cache != nil {
+		version = k.cache.Directory.Version // A revocation raises that of k.directory, but adds no portal.
+	}
 	isAhead := func(file *topology.Bootstrap) bool {
-		return file.Version > k.directory.Version || file.Version == k.directory.Version && region.EncryptedCount > 0
+		return file.Version > version || file.Version == version && region.EncryptedCount > 0
 	}
 	return isAhead(k.bootstrap) || slices.ContainsFunc(k.listUsableEarlierFiles(), isAhead)
 }

@@ -71,11 +71,13 @@ func (p *Phone) buildQuery() (transport.Query, error) {
 	query.MayBeSlow = p.searchDelay > 0 || p.roundTrip > timing.SearchTimeout/(2*transport.WebSocketProbeRoundTrips)
 	query.PreferredPortals = p.listPreferredPortals()
 	if p.options.Region != "" {
-		// A bootstrap file lists only some regions. Any of them can supply the directory.
 		switch region, err := p.findUsableRegion(); {
 		case err != nil && p.store.isComplete():
 			return query, err
-		case err != nil || len(region.Portals) == 0:
+		case (err != nil || len(region.Portals) == 0) && p.store.isFirstLogin():
+			// A bootstrap file lists only some regions. Any of them can supply the directory.
+		case err != nil: // The phone waits for a file that lists the region.
+			query.Regions = nil
 		case p.searchDelay > 0 && p.store.isBootstrapAhead(region):
 			isChosen := func(listed topology.Region) bool { return listed.ID == region.ID }
 			query.Regions = append(slices.DeleteFunc(p.store.listBootstrapRegions(), isChosen), *region)

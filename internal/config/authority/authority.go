@@ -52,6 +52,8 @@ type state struct {
 	// Routers holds the enrolled routers by name. A nil value marks a revoked router.
 	Routers           map[string]*pki.Request
 	RevokedRouterKeys [][32]byte
+	// RevokedFormerRouters holds the revoked routers that had left the topology, and are known to be no portal or a named one.
+	RevokedFormerRouters []topology.RouterKeyDigest `json:",omitempty"`
 	// RevokedPortals is topology.Directory.RevokedPortals of the next version.
 	RevokedPortals []topology.PortalKeyDigest `json:",omitempty"`
 	// AbsentRouterKeys holds the keys whose enrollment a recovery ended, by name, so that they can still be revoked.
@@ -241,7 +243,7 @@ func (a *Authority) RevokeRouter(name string, now time.Time) (group string, err 
 	}
 	a.state.RevokedRouterKeys = append(a.state.RevokedRouterKeys, key)
 	a.addRevokedPortals(a.findPortalDigest(name))
-	a.revokeFormerPortal(name)
+	a.revokeFormerRouter(name, key)
 	a.state.Routers[name] = nil
 	delete(a.state.AbsentRouterKeys, name)
 	delete(a.state.AbsentPortalDigests, name)

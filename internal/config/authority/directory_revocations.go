@@ -44,6 +44,8 @@ func (a *Authority) assignDirectoryRevocations(network *topologyfile.Network, sp
 		case node != nil && node.Spec.IsUnlisted(): // It is in network.RevokedPortals.
 		case node != nil && node.StaticKey != [32]byte{}:
 			revocations = revocations.Merge(topology.Revocations{Portals: []topology.PortalKeyDigest{topology.HashPortalKey(node.StaticKey)}})
+		case slices.Contains(a.state.RevokedFormerRouters, digest):
+			concernsAll = true
 		default:
 			mayOmitPortal = true
 		}
@@ -83,16 +85,23 @@ func (a *Authority) assignDirectoryRevocations(network *topologyfile.Network, sp
 	network.DirectoryRevocations = revocations
 }
 
-// revokeFormerPortal makes the next publication name the listed portal with name, if that has left the topology. Older files still list it.
-func (a *Authority) revokeFormerPortal(name string) {
+// revokeFormerRouter records the revocation of key, if the router with name has left the topology. The next publication names
+// a listed portal, because older files still list it.
+func (a *Authority) revokeFormerRouter(name string, key [32]byte) {
 	network, request := a.getPublishedNetwork(), a.state.Routers[name]
-	isFormerPortal := slices.ContainsFunc(network.FormerNodes, func(node topologyfile.Node) bool {
-		return node.Name == name && node.Level == topology.Portal && !node.Spec.IsUnlisted()
-	})
-	if isFormerPortal && request != nil {
+	index := slices.IndexFunc(network.FormerNodes, func(node topologyfile.Node) bool { return node.Name == name })
+	// A recovered authority must publish the same revocation of an unlisted portal, although it may not know that one's level.
+	if index < 0 || network.FormerNodes[index].Spec.IsUnlisted() {
+		return
+	}
+	if network.FormerNodes[index].Level == topology.Portal {
+		if request == nil {
+			return
+		}
 		revoked := topology.Revocations{Portals: []topology.PortalKeyDigest{topology.HashPortalKey(request.StaticKey)}}
 		network.DirectoryRevocations = network.DirectoryRevocations.Merge(revoked)
 	}
+	a.state.RevokedFormerRouters = append(a.state.RevokedFormerRouters, topology.HashRouterKey(key))
 }
 
 // recoverStaticKeys gives the recovered portals the keys by which a revocation names them. No view has those.

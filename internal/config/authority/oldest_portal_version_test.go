@@ -34,5 +34,13 @@ func TestOnlyARevocationOfUnknownScopeEndsThePortalsOfOlderDirectories(t *testin
 	require.EqualValues(t, 1, recovered.readBootstrap().Revocations.GetOldestPortalVersion())
 	h.revokeRouter(spines[1]) // It has left the topology.
 	h.publish()
-	requireVersions(4, 4)
+	requireVersions(4, 1)
+	for _, stage := range []authority.Stage{authority.StageAdd, authority.StageActivate} {
+		require.NoError(t, h.signer.RotateAuthorityKey(stage))
+		h.signStage()
+	}
+	require.NoError(t, h.signer.RotateAuthorityKey(authority.StageRetire))
+	h.publish()
+	version := h.readBootstrap().Version
+	requireVersions(version, version)
 }

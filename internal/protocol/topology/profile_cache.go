@@ -72,6 +72,16 @@ func IsForeignCache(encoded []byte, bootstrap *Bootstrap, networkKeys []ed25519.
 	return len(signers) > 0 && !HasCommonKey(signers, networkKeys)
 }
 
+// HasStoredCleartext is [DirectoryCache.HasCleartext] for encoded, whoever has signed it. It is false for a corrupt cache.
+func HasStoredCleartext(encoded []byte) bool {
+	stored, err := decodeStoredCache(encoded)
+	if err != nil {
+		return false
+	}
+	cache, err := openDirectory(stored, nil, listDirectorySigners(stored.Signed))
+	return err == nil && cache.HasCleartext()
+}
+
 // HasCommonKey reports whether any key is in both keys and others.
 func HasCommonKey(keys, others []ed25519.PublicKey) bool {
 	return slices.ContainsFunc(keys, func(key ed25519.PublicKey) bool {

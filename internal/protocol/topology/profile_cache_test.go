@@ -20,6 +20,7 @@ func FuzzProfileCache(f *testing.F) {
 	f.Add(cache.EncodeForProfile(bootstrap, Fallback{1, 2, Revocations{1, []HomeRevocation{{Home: 1, Version: 2}}, []PortalKeyDigest{{1}}, 1, 1}, 0}))
 	f.Add(cache.GetSigned())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
+		HasStoredCleartext(encoded) // It must not panic.
 		isForeign := IsForeignCache(encoded, bootstrap, bootstrap.Authorities)
 		if _, _, err := ParseProfileCache(encoded, bootstrap); err == nil {
 			require.False(t, isForeign)

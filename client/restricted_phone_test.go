@@ -1,0 +1,36 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/protocol/topology"
+)
+
+func TestRestrictedPhoneWaitsForAFileThatListsItsRegion(t *testing.T) {
+	for _, retiresKey := range []bool{false, true} {
+		profile, network := copyFixture(t), newRevokingAuthority(t)
+		listSearchedPortals := func() []topology.RouterID {
+			running, err := Start(profile, Options{Region: "fr"})
+			require.NoError(t, err)
+			require.NoError(t, running.Close())
+			running.searchDelay = 0
+			query, err := running.buildQuery()
+			require.NoError(t, err)
+			return listPortalIDs(query.Regions)
+		}
+		network.directory.Regions = append(network.directory.Regions, topology.Region{ID: 2, Name: "fr", Portals: []topology.PortalEntry{{ID: 3, PublicKey: [32]byte{3}}}})
+		network.installRegionalBootstrap(profile, 1)
+		require.Equal(t, []topology.RouterID{1}, listSearchedPortals(), "the first login may use any region")
+
+		network.storeDirectory(profile)
+		network.addKey(retiresKey)
+		network.directory.Version, network.directory.Revocations = 2, topology.Revocations{OldestVersion: 2}
+		network.installRegionalBootstrap(profile, 1)
+		require.Empty(t, listSearchedPortals(), "retiresKey is %t", retiresKey)
+
+		network.installRegionalBootstrap(profile, 1, 3)
+		require.Equal(t, []topology.RouterID{3}, listSearchedPortals())
+	}
+}
