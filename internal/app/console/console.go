@@ -53,8 +53,10 @@ type session struct {
 	isInputPaused bool
 	// hasOwnTimeout is set if that is a logout or suspension.
 	hasOwnTimeout bool
-	isQuitting    bool
-	queue         inputQueue
+	// isScriptedTakeover is set if it is a takeover that a script has requested.
+	isScriptedTakeover bool
+	isQuitting         bool
+	queue              inputQueue
 }
 
 type result struct {
@@ -83,7 +85,7 @@ func Run(ctx context.Context, config Config, input LineReader) error {
 		s.reportCalls()
 		if line, isReady := s.takeLine(); isReady {
 			if line.isLast() {
-				s.isQuitting, exitErr = true, line.getExitError()
+				s.isQuitting, exitErr = true, errors.Join(exitErr, line.getExitError())
 			} else {
 				s.runLine(ctx, line.text, line.err)
 			}
@@ -97,6 +99,9 @@ func Run(ctx context.Context, config Config, input LineReader) error {
 			s.queueLine(line)
 		case <-s.getExitTimer():
 			s.isInputPaused = false
+			if s.isScriptedTakeover {
+				exitErr = errTakeoverTimeout
+			}
 		case result := <-s.results:
 			s.finishCommand(result)
 		case call, isOpen := <-s.Phone.Incoming():
@@ -205,12 +210,15 @@ func (s *session) startLogin(ctx context.Context, request *request, takeover boo
 	if takeover {
 		logIn = s.Phone.Login
 	}
-	return s.runWithPausedInput(request, func() error { return logIn(ctx) })
+	err := s.runWithPausedInput(request, func() error { return logIn(ctx) })
+	s.isScriptedTakeover = takeover && s.IsJSON
+	return err
 }
 
 func (s *session) runWithPausedInput(request *request, operation func() error) error {
 	err := s.runInBackground(request, operation)
 	s.isInputPaused, s.queue.exitDeadline = errors.Is(err, errPending), time.Time{}
 	s.hasOwnTimeout = request != nil && (request.Command == "logout" || request.Command == "suspend")
+	s.isScriptedTakeover = false
 	return err
 }

@@ -2,6 +2,7 @@ package console
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	// quitTimeout lets a login complete on an ordinary link, and leaves the rest of the 3 s of an exit to client.Phone.Close.
 	quitTimeout = 1500 * time.Millisecond
 )
+
+var errTakeoverTimeout = fmt.Errorf("the login has not completed within %v, so another device may still receive the calls", timing.LogoutTimeout)
 
 // inputQueue holds the lines that wait for a login, so that the console can see a request to exit among them.
 type inputQueue struct {
@@ -68,7 +71,7 @@ func (s *session) getExitTimer() <-chan time.Time {
 	}
 	if s.queue.exitDeadline.IsZero() {
 		timeout := quitTimeout
-		if index > 0 { // The earlier commands of a script may need the login.
+		if index > 0 || s.isScriptedTakeover { // The script needs the login, or its earlier commands may.
 			timeout = timing.LogoutTimeout
 		}
 		s.queue.exitDeadline = time.Now().Add(timeout)
