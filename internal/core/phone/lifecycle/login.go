@@ -86,7 +86,7 @@ func (l *Lifecycle) Wake(now clock.Time) bool {
 	if l.IsWaking() {
 		l.core.AbandonSuspension(now)
 	}
-	if record := l.saved.Record; l.IsWaking() && l.login.needsRegion && l.IsAsleep() && !l.hasOperation(kindLogin) {
+	if record := l.saved.Record; l.IsWaking() && l.login.needsRegion && l.IsAsleep() {
 		l.login.hasWoken = l.core.WakeWithoutRegion(now, record.Data, now.Sub(record.Time)) == nil
 	}
 	l.core.RetryWake(now)
