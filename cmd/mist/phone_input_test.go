@@ -66,7 +66,7 @@ func TestPassphraseThatAnEarlierReleaseAcceptedStillOpensItsProfile(t *testing.T
 
 func FuzzDecodeMail(f *testing.F) {
 	const multipartMail = "Content-Type: multipart/mixed; boundary=b\r\n\r\n--b\r\n\r\nplain\r\n--b\r\nContent-Transfer-Encoding: BASE64\r\n\r\nbGlu\r\naw==\r\n--b--\r\n"
-	require.Equal(f, "plain\nlink\n", string(decodeMail([]byte(multipartMail))))
+	require.Equal(f, "plain\nlink\nmultipart/mixed; boundary=b\n", string(decodeMail([]byte(multipartMail))))
 	f.Add([]byte(multipartMail))
 	f.Fuzz(func(t *testing.T, contents []byte) {
 		require.LessOrEqual(t, len(decodeMail(contents)), 4*len(contents))

@@ -4,29 +4,39 @@ import (
 	"bytes"
 	"encoding/base64"
 	"io"
+	"maps"
 	"mime"
 	"mime/multipart"
 	"net/mail"
 	"net/textproto"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/vanterra/mist/internal/config/textfile"
 )
 
-// maxMailDepth bounds the nesting of multipart bodies.
+// maxMailDepth bounds the nesting of multipart bodies and forwarded mails.
 const maxMailDepth = 8
 
-// decodeMail returns the text parts of a saved mail that has one in base64, and any other contents unchanged.
+// decodeMail returns the text parts and header values of a saved mail that has a part in base64, and any other contents unchanged.
 func decodeMail(contents []byte) []byte {
-	message, err := mail.ReadMessage(bytes.NewReader(textfile.Normalize(contents)))
-	if err != nil {
-		return contents
-	}
-	if text, hasBase64 := decodeMailPart(textproto.MIMEHeader(message.Header), message.Body, 0); hasBase64 {
+	if text, hasBase64 := decodeMessage(contents, 0); hasBase64 {
 		return text
 	}
 	return contents
+}
+
+func decodeMessage(contents []byte, depth int) (text []byte, hasBase64 bool) {
+	message, err := mail.ReadMessage(bytes.NewReader(textfile.Normalize(contents)))
+	if err != nil {
+		return contents, false
+	}
+	text, hasBase64 = decodeMailPart(textproto.MIMEHeader(message.Header), message.Body, depth)
+	for _, name := range slices.Sorted(maps.Keys(message.Header)) {
+		text = append(text, strings.Join(message.Header[name], "\n")+"\n"...)
+	}
+	return text, hasBase64
 }
 
 // decodeMailPart keeps the readable start of a damaged part. The signatures of the links and files in it detect the damage.
@@ -44,6 +54,10 @@ func decodeMailPart(header textproto.MIMEHeader, body io.Reader, depth int) (tex
 		body = base64.NewDecoder(base64.StdEncoding, body)
 	}
 	text, _ = io.ReadAll(body)
+	if mediaType == "message/rfc822" && depth < maxMailDepth {
+		forwarded, forwardedHasBase64 := decodeMessage(text, depth+1)
+		return append(forwarded, '\n'), hasBase64 || forwardedHasBase64
+	}
 	if text = textfile.Normalize(text); mediaType != "" && !strings.HasPrefix(mediaType, "text/") && !utf8.Valid(text) {
 		return nil, hasBase64
 	}
