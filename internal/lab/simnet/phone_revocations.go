@@ -7,5 +7,5 @@ func (p *Phone) ApplyRevocations(revocations topology.Revocations) {
 	directory := *p.directory.Directory
 	directory.ApplyRevocations(revocations)
 	p.host.SetDirectory(&directory)
-	p.wakeBy(0, p.advance)
+	p.advance() // The core adopts the directory only in Advance, which must precede the next call.
 }
