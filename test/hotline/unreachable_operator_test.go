@@ -74,7 +74,10 @@ func checkSuspensionDuringOutage(t *testing.T, isPreviewing bool) {
 	require.Empty(t, subscription.Messages)
 	if isPreviewing {
 		require.NoError(t, operator.Close())
-		operator.Phone = localphonetest.StartPhone(t, operator.Profile, client.Options{PreviewCall: func(client.Peer) client.Verdict { return client.VerdictDefer }})
+		operator.Phone = localphonetest.StartPhone(t, operator.Profile, client.Options{PreviewCall: func(client.Peer) client.Verdict {
+			t.Error("the probe is previewed as a call")
+			return client.VerdictDefer
+		}})
 	}
 	go func() {
 		select {
