@@ -7,6 +7,7 @@ One machine runs a twenty-fifth of the crisis, or single routers at their share.
 1. At a ninth of the size, with the cut, which calls miss their 2 s, and why? It needs about 100 cores. The answer chooses what to speed up.
 2. Does the ninth keep 99% in its worst window while a tenth of its routers and gateways lose half of their time?
 3. Only if so: does `country-crisis-full-then-cut.toml` meet its gates at full size, and where does its time go?
+4. After [the next fix of the logins' gate](bugs/logins-misjudge-an-uplinks-queue.md), does the starved ninth's uplink still overflow at the storm's peak, and do the calls return after the cut?
 
 **The answer to the second is no, so the full size was not run.** Its table of where the time goes is still [the earlier one](where-the-time-goes.md).
 
