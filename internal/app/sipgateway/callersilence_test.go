@@ -30,30 +30,32 @@ func startPausedCall(t *testing.T) (*softphone, *sip.Request, *localphonetest.Pr
 	return s, invite, caller
 }
 
-func TestWithdrawnInviteIsRepeatedWhenItsCallerReturns(t *testing.T) {
+func TestSoftphoneGetsNoSecondInviteAfterItsCallersSilence(t *testing.T) {
 	t.Parallel()
 	s, invite, caller := startPausedCall(t)
-	s.respond(invite, 100, "")
+	s.respond(invite, 100, "") // The softphone rings, and every 180 is lost.
 	s.respond(s.expectRequest(sip.CANCEL), 200, "")
 	s.respond(invite, 487, "")
-	require.False(t, s.receivesRequest(time.Second, (*sip.Request).IsInvite), "the softphone has an INVITE of a silent caller")
+	s.receivesReports = true
 	caller.SendSignal(syscall.SIGCONT)
-	s.respond(s.expectInvite(), 180, "")
-	caller.WaitForLine("(?i)ringing")
+	hasReport := false
+	require.False(t, s.receivesRequest(2*timing.MaxRefreshInterval, func(request *sip.Request) bool {
+		hasReport = hasReport || request.Method == sip.MESSAGE
+		return request.IsInvite() && request.Via().Value() != invite.Via().Value()
+	}), "the softphone has a second INVITE")
+	require.True(t, hasReport || s.receivesRequest(localphonetest.Timeout, func(request *sip.Request) bool {
+		return request.Method == sip.MESSAGE
+	}), "the call is not reported as missed")
 }
 
-func TestInviteIsRetransmittedOnlyWhileItsCallerTransmits(t *testing.T) {
+// A proxy whose 100 is lost holds the INVITE, and could deliver it at any time.
+func TestInviteWithoutAResponseIsCancelledWhenItsCallerIsSilent(t *testing.T) {
 	t.Parallel()
-	s, invite, caller := startPausedCall(t)
-	require.False(t, s.receivesRequest(timing.DeferredRingTimeout+time.Second, (*sip.Request).IsCancel))
-	s.register() // It causes a retransmission unless the caller is silent.
-	require.False(t, s.receivesRequest(2*time.Second, func(request *sip.Request) bool {
-		return request.IsInvite() || request.IsCancel()
-	}), "the INVITE of a silent caller is retransmitted or cancelled")
-	caller.SendSignal(syscall.SIGCONT)
-	require.True(t, s.receivesRequest(localphonetest.Timeout, func(request *sip.Request) bool {
-		return request.IsInvite() && request.Via().Value() == invite.Via().Value()
-	}))
-	s.respond(invite, 180, "")
-	caller.WaitForLine("(?i)ringing")
+	s, _, _ := startPausedCall(t)
+	require.True(t, s.receivesRequest(timing.DeferredRingTimeout+4*time.Second, func(request *sip.Request) bool {
+		s.seen[request.String()] = true // register skips its retransmissions.
+		return request.IsCancel()
+	}), "the INVITE is not cancelled")
+	s.register()
+	require.False(t, s.receivesRequest(2*time.Second, (*sip.Request).IsInvite), "the softphone has an INVITE of a silent caller")
 }

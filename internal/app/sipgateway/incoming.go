@@ -117,8 +117,8 @@ type branch struct {
 	// softphone is the latest registration. If isRedirected is set, it is newer than the INVITE.
 	softphone    binding
 	isRedirected bool
-	// isTrying is set by a 100. isWithdrawn is set if the INVITE is cancelled only because the caller is silent.
-	isTrying, isWithdrawn bool
+	// retransmissionDeadline is the earliest time at which the softphone may have ended its transaction and discarded it.
+	retransmissionDeadline clock.Time
 	// ringing is the last provisional response above 100.
 	ringing *sip.Response
 	// responseTime is the clock.Time of the last response to the INVITE or a probe, or else of the INVITE.
@@ -137,15 +137,31 @@ func (b *branch) isSilentSince(since clock.Time) bool {
 	return clock.Time(b.responseTime.Load()) < since
 }
 
+func (b *branch) extendRetransmissionDeadline() {
+	b.retransmissionDeadline = clock.Now().Add(timing.SIPTransactionTimeout)
+}
+
+// retransmitInvite has no effect once a softphone that has rung could take the INVITE for a new call.
+func (b *branch) retransmitInvite(invite *clientInvite) {
+	if clock.Now() < b.retransmissionDeadline {
+		invite.transaction.RetransmitRequest()
+	}
+}
+
+// isRestartedBy reports whether change.binding comes from another run of the softphone of b (RFC 3261, 10.2).
+func (b *branch) isRestartedBy(change softphoneChange) bool {
+	return b.softphone.callID != change.binding.callID
+}
+
 // isRegisteredBy reports whether change.binding belongs to the softphone of b.
 func (b *branch) isRegisteredBy(change softphoneChange) bool {
 	return change.replacesFlow(b.dialog.flow) || b.softphone.hasSameSoftphone(*change.binding) || b.softphone.hasContact(change.binding.contact)
 }
 
 // isTargetObsolete reports whether failure comes from a restarted softphone that has not rung, and that has
-// another contact than the INVITE names.
+// another contact than the INVITE names. Any failure but a 404 may follow a ring whose 180 was lost.
 func (b *branch) isTargetObsolete(failure *sip.Response) bool {
-	return b.isRedirected && !isSameURI(b.dialog.target, b.softphone.contact.Address) && failure.StatusCode != sip.StatusLoopDetected &&
+	return b.isRedirected && !isSameURI(b.dialog.target, b.softphone.contact.Address) && failure.StatusCode == statusNotFound.code &&
 		(b.ringing == nil || getTag(b.ringing.To().Params) != getTag(failure.To().Params))
 }
 
@@ -156,8 +172,8 @@ type ringer struct {
 	branches map[*clientInvite]*branch
 	// callID is shared by the branches, so a softphone that gets two refuses the second (RFC 3261, 8.2.2.2).
 	callID string
-	// rungBranches also holds those that have ended. Their softphones get no other INVITE.
-	rungBranches []*branch
+	// invitedBranches also holds those that have ended, except with a 404. Their softphones may have rung, because a 180 can be lost.
+	invitedBranches []*branch
 	// verificationTimeout ends the verification that started at verificationTime.
 	verificationTimeout <-chan time.Time
 	verificationTime    clock.Time
@@ -165,22 +181,26 @@ type ringer struct {
 	hasRefusedMedia     bool
 	// hasObsoleteContact is set if a softphone does not know its contact, as between its restart and its REGISTER.
 	hasObsoleteContact bool
-	// While isCallerSilent is set, no INVITE is transmitted, and postponedSoftphones collects those that need one.
-	isCallerSilent      bool
-	postponedSoftphones []binding
 	// session is set once a softphone has answered.
 	session *session
 }
 
 // ringSoftphones sets r.session, or else ends the call.
 func (r *ringer) ringSoftphones(ctx context.Context) {
-	silenceChanged := r.applyCallerSilence()
-	for _, softphone := range r.gateway.listSoftphones() {
-		r.addBranch(softphone, r.callID)
+	if isCallerSilent, _ := r.call.GetPeerSilence(); !isCallerSilent {
+		for _, softphone := range r.gateway.listSoftphones() {
+			r.addBranch(softphone, r.callID)
+		}
 	}
 	probeTicker := time.NewTicker(timing.SIPProbeInterval)
 	defer probeTicker.Stop()
-	for (len(r.branches)+len(r.postponedSoftphones) > 0 || r.isAwaitingRegistration()) && r.session == nil && !r.isDeclined && ctx.Err() == nil && !isClosed(r.call.Done()) {
+	for (len(r.branches) > 0 || r.isAwaitingRegistration()) && r.session == nil && !r.isDeclined && ctx.Err() == nil && !isClosed(r.call.Done()) {
+		// The gateway may have missed the end of the call, so no ring may start. The INVITEs cannot be cancelled now and
+		// replaced later, because no response proves that a softphone has not rung.
+		isCallerSilent, silenceChanged := r.call.GetPeerSilence()
+		if isCallerSilent && !r.hasRung {
+			break
+		}
 		r.storeBranches()
 		select {
 		case event := <-r.responses:
@@ -190,7 +210,6 @@ func (r *ringer) ringSoftphones(ctx context.Context) {
 		case change := <-r.changes:
 			r.handleChange(change)
 		case <-silenceChanged:
-			silenceChanged = r.applyCallerSilence()
 		case <-r.verificationTimeout:
 			r.verificationTimeout = nil
 			r.cancelBranches(r.hasFailedVerification)
@@ -244,10 +263,6 @@ func (r *ringer) storeBranches() {
 }
 
 func (r *ringer) addBranch(softphone binding, callID string) {
-	if r.isCallerSilent {
-		r.postponedSoftphones = append(slices.DeleteFunc(r.postponedSoftphones, softphone.hasSameSoftphone), softphone)
-		return
-	}
 	if !r.gateway.endpoint.HasCapacity() {
 		r.gateway.config.Logger.Warn("cannot ring a softphone, because too many SIP transactions are in progress")
 		r.isBusy = true
@@ -259,6 +274,8 @@ func (r *ringer) addBranch(softphone binding, callID string) {
 	}}
 	b.dialog.local.Params.Add("tag", r.tag)
 	b.responseTime.Store(int64(clock.Now()))
+	b.extendRetransmissionDeadline()
+	r.invitedBranches = append(r.invitedBranches, b)
 	// Expires ends the ring if the gateway is killed and does not restart (RFC 3261, 13.3.1).
 	r.branches[r.sendInvite(&b.dialog, r.offer, sip.NewHeader("Expires", fmt.Sprint(timing.MaxAttempt.Seconds())))] = b
 }
@@ -285,8 +302,9 @@ func (r *ringer) hasFailedVerification(b *branch) bool {
 func (r *ringer) probeBranches() {
 	for invite, b := range r.branches {
 		// No timer repeats an INVITE over TCP or after a provisional response, and that of UDP backs off to 16 s.
-		if b.isRedirected || b.isSilentSince(clock.Now().Add(-timing.SIPProbeInterval-timing.SIPResponseTimeout)) && b.ringing == nil {
-			invite.transaction.RetransmitRequest()
+		// The retransmission also repeats a 180 that was lost after a 100.
+		if b.isRedirected || b.ringing == nil && time.Since(invite.transactionTime) > timing.SIPResponseTimeout {
+			b.retransmitInvite(invite)
 		}
 		r.gateway.sendSoftphoneProbe(b.softphone, b.recordResponse)
 	}
@@ -339,14 +357,19 @@ func (r *ringer) handleChange(change softphoneChange) {
 	}
 	for invite, b := range r.branches {
 		if b.isRegisteredBy(change) {
+			if b.isRestartedBy(change) {
+				b.extendRetransmissionDeadline()
+			}
 			b.softphone, b.isRedirected, b.dialog.flow = *change.binding, true, change.binding.flow
 			b.responseTime.Store(int64(clock.Now()))
 			invite.setFlow(b.dialog.flow)
-			invite.transaction.RetransmitRequest()
+			b.retransmitInvite(invite)
 			return
 		}
 	}
-	if !slices.ContainsFunc(r.rungBranches, func(b *branch) bool { return b.isRegisteredBy(change) }) {
+	if !slices.ContainsFunc(r.invitedBranches, func(b *branch) bool {
+		return b.isRegisteredBy(change) && (b.ringing != nil || !b.isRestartedBy(change))
+	}) {
 		callID := r.callID
 		if r.hasObsoleteContact && !r.hasRung {
 			callID, r.hasObsoleteContact = rand.Text(), false
@@ -370,7 +393,7 @@ func (r *ringer) handleResponse(invite *clientInvite, response *sip.Response) {
 	b := r.branches[invite]
 	// A transaction that the endpoint has refused ends at once.
 	if b != nil && response == nil && !r.hasRung && time.Since(invite.transactionTime) > sip.T1 {
-		r.startInviteTransaction(invite, b.dialog.flow)
+		r.startInviteTransaction(invite, b.dialog.flow, r.gateway.endpoint.ResumeRequest)
 		return
 	}
 	if b == nil || response == nil {
@@ -381,15 +404,15 @@ func (r *ringer) handleResponse(invite *clientInvite, response *sip.Response) {
 	if description := getDescription(response); len(description) > 0 {
 		b.description = description
 	}
+	if response.IsProvisional() {
+		b.extendRetransmissionDeadline()
+	} else if response.StatusCode == statusNotFound.code && b.ringing == nil {
+		r.invitedBranches = slices.DeleteFunc(r.invitedBranches, func(invited *branch) bool { return invited == b })
+	}
 	switch {
 	case response.StatusCode == statusTrying.code: // A proxy sends it without having reached the softphone.
-		b.isTrying = true
-		r.withdrawBranchIfDue(invite, b)
 		return
 	case response.IsProvisional():
-		if b.ringing == nil {
-			r.rungBranches = append(r.rungBranches, b)
-		}
 		b.ringing, r.hasRung = response, true
 		r.gateway.calls.setConfirmed(r.bridge, true)
 		r.acknowledgeCall()
@@ -397,8 +420,6 @@ func (r *ringer) handleResponse(invite *clientInvite, response *sip.Response) {
 		return
 	case response.IsSuccess():
 		r.startSession(invite, b, response)
-	case b.isWithdrawn && b.ringing == nil && response.StatusCode == statusTerminated.code:
-		r.addBranch(b.softphone, r.callID)
 	case isBusyResponse(response):
 		r.isBusy = true
 		defer r.verifyBranches()

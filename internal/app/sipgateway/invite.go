@@ -21,8 +21,6 @@ type clientInvite struct {
 	transaction         *endpoint.ClientTransaction
 	transactionTime     time.Time
 	isInitial, hasOffer bool
-	// isPaused prevents every transmission of request.
-	isPaused bool
 	// viaBranch identifies the transaction.
 	viaBranch string
 	// abandoned is closed when the call takes no more responses.
@@ -57,18 +55,16 @@ func (b *bridge) sendInvite(d *dialog, offer []byte, headers ...sip.Header) *cli
 	i.dialog, i.cancelRequest = *d, d.newRequest(sip.CANCEL, nil)
 	i.cancelRequest.Via().Params = i.request.Via().Params.Clone()
 	i.viaBranch = getParameter(i.request.Via().Params, "branch")
-	b.startInviteTransaction(i, d.flow)
+	b.startInviteTransaction(i, d.flow, i.endpoint.SendRequest)
 	return i
 }
 
-// startInviteTransaction sends the request of i. After a timeout it may be called again, which the softphone
-// cannot tell from a retransmission.
-func (b *bridge) startInviteTransaction(i *clientInvite, flow endpoint.Flow) {
+// transactionStarter is Endpoint.SendRequest or Endpoint.ResumeRequest.
+type transactionStarter func(*sip.Request, endpoint.Flow, func(*sip.Response)) *endpoint.ClientTransaction
+
+// startInviteTransaction may be called again after a timeout, to receive later responses to the request of i.
+func (b *bridge) startInviteTransaction(i *clientInvite, flow endpoint.Flow, startTransaction transactionStarter) {
 	i.transactionTime = time.Now()
-	startTransaction := i.endpoint.SendRequest
-	if i.isPaused {
-		startTransaction = i.endpoint.ResumeRequest
-	}
 	i.transaction = startTransaction(i.request.Clone(), flow, func(response *sip.Response) {
 		if response == nil || i.handleResponse(response) {
 			select {
@@ -141,22 +137,6 @@ func (i *clientInvite) sendCancelIfDue() {
 		i.endpoint.SendRequest(i.cancelRequest, i.dialog.flow, ignoreResponse)
 		i.cancelRequest = nil
 	}
-}
-
-func (i *clientInvite) setPaused(isPaused bool) {
-	if i.isPaused = isPaused; isPaused {
-		i.transaction.StopRetransmissions()
-	} else {
-		i.transaction.ResumeRetransmissions()
-	}
-}
-
-// cancel sends the CANCEL, but leaves the responses to the call.
-func (i *clientInvite) cancel() {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	i.isCancelled = true
-	i.sendCancelIfDue()
 }
 
 // abandon detaches the INVITE from its call. It must be called at most once. The CANCEL gets cancelHeaders.

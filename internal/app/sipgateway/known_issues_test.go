@@ -1,6 +1,7 @@
 package sipgateway_test
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
@@ -40,5 +42,30 @@ func TestCallbackWithALateOperatorSuitsAStrictSDESSoftphone(t *testing.T) {
 	knownissue.ExpectFailure(t, "the answer has no key", func(t *testing.T) {
 		s, _ := answerKeyedCallback(t)
 		require.Contains(t, string(s.expectRequest(sip.ACK).Body()), "a=crypto", "the answer has no key")
+	})
+}
+
+func TestCallSurvivesItsCallersOutageBeforeTheSoftphoneRings(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the softphone has no INVITE", func(t *testing.T) {
+		s, invite, caller := startPausedCall(t)
+		s.respond(invite, 100, "")
+		isCancelled := s.receivesRequest(timing.ReceiptTimeout-500*time.Millisecond, (*sip.Request).IsCancel)
+		caller.SendSignal(syscall.SIGCONT)
+		if isCancelled || s.receivesRequest(timing.MaxRefreshInterval, (*sip.Request).IsCancel) {
+			s.respond(invite, 487, "")
+			require.True(t, s.receivesRequest(2*timing.MaxRefreshInterval, (*sip.Request).IsInvite), "the softphone has no INVITE")
+		}
+	})
+}
+
+func TestSoftphoneThatReturnsLateWithoutARegistrationRings(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the INVITE is not retransmitted", func(t *testing.T) {
+		s, peer := startRegisteredSoftphone(t)
+		dial(t, peer, s, client.DialOptions{})
+		s.expectInvite()
+		require.False(t, s.receivesRequest(timing.SIPTransactionTimeout+time.Second, (*sip.Request).IsCancel))
+		require.True(t, s.receivesRequest(timing.SIPProbeInterval, (*sip.Request).IsInvite), "the INVITE is not retransmitted")
 	})
 }

@@ -101,7 +101,7 @@ func TestSoftphoneWhoseRingingResponseIsLostGetsCancel(t *testing.T) {
 	require.Equal(t, invite.Via().Value(), s.expectRequest(sip.CANCEL).Via().Value())
 }
 
-func TestSoftphoneThatReturnsAfterTheTransactionTimeoutRings(t *testing.T) {
+func TestSoftphoneThatRestartsAfterTheTransactionTimeoutRings(t *testing.T) {
 	t.Parallel()
 	s, peer := startRegisteredSoftphone(t)
 	call := dial(t, peer, s, client.DialOptions{})
@@ -110,6 +110,7 @@ func TestSoftphoneThatReturnsAfterTheTransactionTimeoutRings(t *testing.T) {
 	require.False(t, s.receivesRequest(sip.Timer_B+timing.SIPProbeInterval, func(request *sip.Request) bool {
 		return request.Method == sip.MESSAGE || request.IsCancel()
 	}), "the gateway has ended the call")
+	s.register()
 	s.respond(s.expectRetransmission(first), 180, "")
 	localphonetest.Receive(t, call.Ringing())
 }

@@ -143,7 +143,7 @@ func (e *Endpoint) SendRequest(request *sip.Request, flow Flow, handleResponse f
 	return e.startTransaction(request, e.newFlowWriter(flow), handleResponse)
 }
 
-// ResumeRequest is SendRequest for a request that a previous process has sent. It never sends request.
+// ResumeRequest is SendRequest for a request that an earlier transaction or process has sent. Only RetransmitRequest sends it again.
 func (e *Endpoint) ResumeRequest(request *sip.Request, flow Flow, handleResponse func(*sip.Response)) *ClientTransaction {
 	writer := e.newFlowWriter(flow)
 	writer.omittedRequest.Store(request)
@@ -223,18 +223,12 @@ func (t *ClientTransaction) SetFlow(flow Flow) { t.writer.flow.Store(&flow) }
 // final response, when the receiver could take the request for a new one.
 func (t *ClientTransaction) RetransmitRequest() {
 	if !t.hasFinalResponse.Load() {
-		_ = t.writer.WriteMsg(t.machine.Origin())
+		t.writer.endpoint.SendMessage(t.machine.Origin(), *t.writer.flow.Load())
 	}
 }
 
-// StopRetransmissions prevents every further transmission of the request. The transaction still delivers its responses.
+// StopRetransmissions prevents the transaction's timers from transmitting the request. The transaction still delivers its responses.
 func (t *ClientTransaction) StopRetransmissions() { t.writer.omittedRequest.Store(t.machine.Origin()) }
-
-// ResumeRetransmissions reverts StopRetransmissions or the omission of ResumeRequest, and sends the request.
-func (t *ClientTransaction) ResumeRetransmissions() {
-	t.writer.omittedRequest.Store(nil)
-	t.RetransmitRequest()
-}
 
 func (e *Endpoint) handleResponse(response *sip.Response) {
 	key, _ := sip.ClientTxKeyMake(response) // No transaction has the empty key.
