@@ -1,5 +1,6 @@
 import { EncryptedStorage } from "@vanterra/mist";
 import { Notifications } from "./notifications.ts";
+import { sendPing } from "./ping.ts";
 import { storageName } from "./session.ts";
 import { sleep } from "./timers.ts";
 
@@ -7,6 +8,8 @@ import { sleep } from "./timers.ts";
 const erasureName = "mist/erasure";
 /** The browser queues the removal of a service worker behind its check for an update, which a blocked web host stalls. It may also wait for its push service. */
 const cleanupTimeoutMillis = 2000;
+/** It includes the start of the service worker, and that worker's own timeout for the pages. */
+const pingTimeoutMillis = 5000;
 
 const channel = new BroadcastChannel(erasureName);
 
@@ -19,12 +22,22 @@ export function waitForErasure(): Promise<void> {
   return navigator.locks.request(erasureName, { mode: "shared" }, () => {});
 }
 
+/**
+ * A frozen page whose storage the browser has deleted still has the identity in its memory. It has neither a connection that would delay
+ * the deletion nor a Web Lock that this page can see, so only the service worker can list it.
+ */
+async function waitForFrozenPages(worker: ServiceWorker): Promise<void> {
+  while ((await sendPing(worker, pingTimeoutMillis)) === false);
+}
+
 async function removeServiceWorker(): Promise<void> {
   const registration = await navigator.serviceWorker?.getRegistration();
-  const deleteCaches = async () => Promise.all((await caches.keys()).map((name) => caches.delete(name)));
-  await Promise.allSettled([registration && new Notifications(registration).close(), deleteCaches()]);
+  await Promise.allSettled([registration && new Notifications(registration).close()]);
   const unsubscribe = async () => (await registration?.pushManager?.getSubscription())?.unsubscribe();
   await Promise.race([unsubscribe().catch(console.warn), sleep(cleanupTimeoutMillis)]);
+  if (registration?.active) await waitForFrozenPages(registration.active).catch(console.warn);
+  const deleteCaches = async () => Promise.all((await caches.keys()).map((name) => caches.delete(name)));
+  await deleteCaches().catch(console.warn);
   await Promise.race([registration?.unregister(), sleep(cleanupTimeoutMillis)]);
 }
 

@@ -34,6 +34,8 @@ type Entry = [key: string, value: unknown];
 export interface SealedRecords {
   /** Is `EncryptedStorage.restore`, and also fails with `wrong_secret`. Open the storage afterward. */
   restore(passphrase: string): Promise<void>;
+  /** Returns a lost storage with these records, from which a profile can be exported if `restore` fails with `not_owner`. */
+  open(passphrase: string): Promise<EncryptedStorage>;
 }
 
 /**
@@ -73,10 +75,7 @@ export class EncryptedStorage extends Emitter<{ loss: [] }> {
       const entries = await claimEntries(database, token);
       const header = entries.get(headerKey) as Header | undefined;
       const key = header ? await findKey(header, secret) : await generateKey();
-      const decryptions = Array.from(entries)
-        .filter(([entryKey]) => entryKey.startsWith(recordPrefix))
-        .map(async ([entryKey, value]) => [entryKey.slice(recordPrefix.length), await decryptEntry(key, entryKey, value as Ciphertext)] as const);
-      const records = new Map(await Promise.all(decryptions));
+      const records = await decryptRecords(key, Array.from(entries));
       const storage = new EncryptedStorage(database, token, records, key, header ?? (await createHeader(key)));
       if (!header) await storage.#commitAllRecords(key, storage.#header);
       return storage;
@@ -146,7 +145,26 @@ export class EncryptedStorage extends Emitter<{ loss: [] }> {
   async seal(unsavedRecords: [name: string, contents: Bytes][] = []): Promise<SealedRecords> {
     await this.#lastWrite;
     for (const [name, contents] of unsavedRecords) this.#records.set(name, contents);
-    return createSealedRecords(this.#database.name, this.#header, await this.#encryptAllRecords(this.#key, this.#header));
+    return EncryptedStorage.#createSealedRecords(this.#database.name, this.#header, await this.#encryptAllRecords(this.#key, this.#header));
+  }
+
+  /** It is static, so that its closures cannot refer to an instance's key. */
+  static #createSealedRecords(name: string, header: Header, entries: Entry[]): SealedRecords {
+    return {
+      async restore(passphrase) {
+        await findKey(header, passphrase);
+        if (!(await hasHeader(name, header))) (await restoreDatabase(name, undefined, entries)).close();
+      },
+      async open(passphrase) {
+        const key = await findKey(header, passphrase);
+        const records = await decryptRecords(key, entries);
+        const database = await openDatabase(name);
+        database.close(); // Every write must fail.
+        const storage = new EncryptedStorage(database, crypto.randomUUID(), records, key, header);
+        storage.#isLost = true;
+        return storage;
+      },
+    };
   }
 
   /** Resolves after the writes in progress. */
@@ -178,15 +196,40 @@ export class EncryptedStorage extends Emitter<{ loss: [] }> {
 
   /** The token is checked in the same transaction, so an owner that was frozen cannot overwrite its successor's records. */
   async #commitEntries(entries: Entry[]): Promise<void> {
-    const store = this.#database.transaction(storeName, "readwrite", { durability: "strict" }).objectStore(storeName);
-    const owner = await waitForRequest(store.get(ownerKey));
-    if (owner !== this.#token) throw new MistError("not_owner", "another context owns the storage");
-    for (const [key, value] of entries) {
-      if (value === undefined) store.delete(key);
-      else store.put(value, key);
+    let isAbortedByFreeze = false;
+    const store = startConditionalWrite(this.#database, () => {
+      isAbortedByFreeze = true;
+    });
+    try {
+      const owner = await waitForRequest(store.get(ownerKey));
+      if (owner !== this.#token) throw new MistError("not_owner", "another context owns the storage");
+      for (const [key, value] of entries) {
+        if (value === undefined) store.delete(key);
+        else store.put(value, key);
+      }
+      await waitForCommit(store.transaction);
+    } catch (error) {
+      if (!isAbortedByFreeze) throw error;
+      await this.#commitEntries(entries); // The page runs again.
     }
-    await waitForCommit(store.transaction);
   }
+}
+
+/**
+ * Starts a transaction whose writes depend on a read. A frozen page could not continue it, and would block every other context until
+ * Chromium's timeout of 60 s. A freeze therefore aborts it, and calls `handleAbort`.
+ */
+function startConditionalWrite(database: IDBDatabase, handleAbort?: () => void): IDBObjectStore {
+  const transaction = database.transaction(storeName, "readwrite", { durability: "strict" });
+  const abortTransaction = () => {
+    try {
+      transaction.abort();
+      handleAbort?.();
+    } catch {} // Its commit has begun, and needs no script.
+  };
+  addEventListener("freeze", abortTransaction, true);
+  for (const type of ["complete", "abort"]) transaction.addEventListener(type, () => removeEventListener("freeze", abortTransaction, true));
+  return transaction.objectStore(storeName);
 }
 
 function waitForRequest<Result>(request: IDBRequest<Result>): Promise<Result> {
@@ -215,7 +258,7 @@ async function openDatabase(name: string): Promise<IDBDatabase> {
 async function restoreDatabase(name: string, token: string | undefined, entries: Entry[]): Promise<IDBDatabase> {
   const database = await openDatabase(name);
   try {
-    const store = database.transaction(storeName, "readwrite", { durability: "strict" }).objectStore(storeName);
+    const store = startConditionalWrite(database);
     const [owner, membershipCount] = await Promise.all([waitForRequest(store.get(ownerKey)), waitForRequest(store.count(membershipKey))]);
     if (membershipCount > 0 && owner !== token) throw new MistError("not_owner", "another context has stored a membership");
     store.clear();
@@ -239,21 +282,13 @@ async function hasHeader(name: string, header: Header): Promise<boolean> {
   }
 }
 
-function createSealedRecords(name: string, header: Header, entries: Entry[]): SealedRecords {
-  return {
-    async restore(passphrase) {
-      await findKey(header, passphrase);
-      if (!(await hasHeader(name, header))) (await restoreDatabase(name, undefined, entries)).close();
-    },
-  };
-}
-
 /** Unlike a deletion, it does not wait for the connection of a frozen page. */
 async function clearEntries(name: string): Promise<void> {
   const database = await openDatabase(name);
   try {
     const store = database.transaction(storeName, "readwrite", { durability: "strict" }).objectStore(storeName);
     store.clear();
+    store.transaction.commit(); // An automatic commit would wait for this page, which may be frozen next.
     await waitForCommit(store.transaction);
   } finally {
     database.close();
@@ -265,6 +300,7 @@ async function claimEntries(database: IDBDatabase, token: string): Promise<Map<s
   const store = database.transaction(storeName, "readwrite").objectStore(storeName);
   store.put(token, ownerKey);
   const [keys, values] = [store.getAllKeys(), store.getAll()];
+  store.transaction.commit(); // An automatic commit would wait for this page, which may be frozen next.
   await waitForCommit(store.transaction);
   return new Map(keys.result.map((key, index) => [String(key), values.result[index]]));
 }
@@ -301,6 +337,13 @@ async function encryptEntry(key: CryptoKey, entryKey: string, plaintext: Bytes):
     iv,
     data: await crypto.subtle.encrypt({ name: keyAlgorithm.name, iv, additionalData: new TextEncoder().encode(entryKey) }, key, plaintext),
   };
+}
+
+async function decryptRecords(key: CryptoKey, entries: Entry[]): Promise<Map<string, Bytes>> {
+  const decryptions = entries
+    .filter(([entryKey]) => entryKey.startsWith(recordPrefix))
+    .map(async ([entryKey, value]) => [entryKey.slice(recordPrefix.length), await decryptEntry(key, entryKey, value as Ciphertext)] as const);
+  return new Map(await Promise.all(decryptions));
 }
 
 async function decryptEntry(key: CryptoKey, entryKey: string, { iv, data }: Ciphertext): Promise<Bytes> {

@@ -9,7 +9,7 @@ import { encodeUserData } from "../user-data.ts";
 import { fetchSiteBootstrap, installBootstrapOnceUnreachable, openOrCreateProfile } from "./bootstrap.ts";
 import { Line } from "./line.ts";
 import { announceStorageLoss, reloadAllPages, watchReloads, watchStorageLosses } from "./reload.ts";
-import { RetainedKey } from "./retained-key.ts";
+import { queryUnlockedPages, RetainedKey, watchUnlockedPages } from "./retained-key.ts";
 import { registerServiceWorker, startRuntime } from "./scripts.ts";
 
 const enrollTimeoutMillis = 90_000;
@@ -47,6 +47,8 @@ export class App {
   #releasePin: (() => void) | undefined;
   /** The only copy of the identity, if the page was locked while its storage was lost. */
   #sealedRecords: SealedRecords | undefined;
+  /** Set while the session has no running phone, and stays open only because it has the only copy of the identity. */
+  #phaseAfterRestore: Phase | undefined;
   /** This page or another has used a storage, so an empty one means that the browser has deleted it. */
   #hasUsedStorage = false;
   #isEnrolling = false;
@@ -62,6 +64,13 @@ export class App {
     watchStorageLosses(() => {
       this.#hasUsedStorage = true;
     });
+    watchUnlockedPages(
+      () => this.phase === "open" && this.isStorageLost,
+      () => {
+        this.isUnlockedElsewhere ||= this.phase === "locked";
+        handleChange();
+      },
+    );
   }
 
   get phase(): Phase {
@@ -85,7 +94,7 @@ export class App {
         if (this.#shouldSleep()) return this.#closeSession("loading");
         void this.session?.connect();
       }
-      if (this.phase === "locked") this.isUnlockedElsewhere = await RetainedKey.isAnyRetained();
+      if (this.phase === "locked") await this.#checkOtherPages();
       // A locked page tries too, because another may have removed the password.
       if (!this.#ownership && !(this.phase === "locked" && (this.isUnlockedElsewhere || document.hidden))) await this.#openSession();
     });
@@ -93,8 +102,12 @@ export class App {
 
   unlock(password: string): Promise<void> {
     return this.#enqueue(async () => {
-      if (this.#sealedRecords) {
-        await this.#sealedRecords.restore(password);
+      const sealedRecords = this.#sealedRecords;
+      if (sealedRecords) {
+        await sealedRecords.restore(password).catch(async (error) => {
+          if (hasErrorCode(error, "not_owner")) await this.#openSessionForExport(await sealedRecords.open(password));
+          throw error;
+        });
         this.#sealedRecords = undefined;
         this.#handleNewStorage();
       }
@@ -107,7 +120,7 @@ export class App {
     const locking = this.#lockPage();
     await RetainedKey.revokeAll();
     await Promise.all([locking, this.notifications?.close()]);
-    this.isUnlockedElsewhere = await RetainedKey.isAnyRetained();
+    await this.#checkOtherPages();
   }
 
   async setPassword(password: string | undefined): Promise<void> {
@@ -168,6 +181,7 @@ export class App {
       await this.session?.storage.restore();
       this.#releasePin?.();
       await this.session?.changeData({}); // Its writes have failed since the loss.
+      if (this.#phaseAfterRestore) await this.#closeSession(this.#phaseAfterRestore);
       this.#handleNewStorage();
       void this.#requestPersistence();
       void this.#connect();
@@ -244,6 +258,11 @@ export class App {
     throw erasure.reason;
   }
 
+  async #checkOtherPages(): Promise<void> {
+    this.isUnlockedElsewhere = await RetainedKey.isAnyRetained();
+    queryUnlockedPages();
+  }
+
   async #retainKey({ hasPassphrase, key }: EncryptedStorage): Promise<void> {
     if (hasPassphrase) await this.#key.set(key);
     else this.#key.clear();
@@ -309,7 +328,7 @@ export class App {
   }
 
   async #openSession(password?: string, asksOwner = !document.hidden): Promise<void> {
-    if (this.#forcedPhase || this.#sealedRecords) return;
+    if (this.#forcedPhase || this.isStorageLost) return;
     let isLost = false;
     this.#ownership = await Ownership.acquire(storageName, {
       reason: asksOwner ? "page" : undefined,
@@ -347,6 +366,21 @@ export class App {
     }
   }
 
+  /** Replaces the sealed records with a session on their lost `storage`. Its phone stays offline, because another page may run the same identity. */
+  async #openSessionForExport(storage: EncryptedStorage): Promise<void> {
+    const session = await Session.open(storage, startRuntime(), this);
+    try {
+      if (!(await session.startPhone(false)) || this.#forcedPhase) return;
+      this.session = session;
+      this.#sealedRecords = undefined;
+      this.#phase = "open";
+      this.#phaseAfterRestore = "elsewhere";
+      await this.#retainKey(storage);
+    } finally {
+      if (this.session !== session) await session.close();
+    }
+  }
+
   async #startPhone(session: Session): Promise<void> {
     const member = await session.startPhone(false);
     if (!member) return;
@@ -367,6 +401,7 @@ export class App {
     const session = this.session;
     this.session = undefined;
     this.#phase = phase;
+    this.#phaseAfterRestore = undefined;
     this.#hasUsedStorage ||= phase === "locked" || session?.member !== undefined;
     this.isNewDevice = false;
     this.line.dismiss();
@@ -374,7 +409,7 @@ export class App {
     this.#releasePin?.();
     this.#ownership?.release();
     this.#ownership = undefined;
-    if (phase === "locked") this.isUnlockedElsewhere = await RetainedKey.isAnyRetained();
+    if (phase === "locked") await this.#checkOtherPages();
     if (phase === "elsewhere") void this.#reopenAfterRelease();
   }
 
@@ -407,7 +442,11 @@ export class App {
   /** The runtime has crashed, or another context has taken the storage. */
   #handleRuntimeEnd(session: Session, cause: MistError): void {
     void this.#enqueue(async () => {
-      if (this.session === session) await this.#closeSession(cause.code === "closed" ? "elsewhere" : "failed");
+      if (this.session !== session) return;
+      const phase = cause.code === "closed" ? "elsewhere" : "failed";
+      if (!this.isStorageLost) return this.#closeSession(phase);
+      this.#phaseAfterRestore = phase; // A restore needs no runtime.
+      this.line.dismiss();
     });
   }
 

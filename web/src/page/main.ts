@@ -1,4 +1,5 @@
 import { parseLink } from "../links.ts";
+import { replyToPing } from "../ping.ts";
 import type { Session } from "../session.ts";
 import { direction, language } from "../strings.ts";
 import { App } from "./app.ts";
@@ -122,7 +123,7 @@ if (isSupported) {
   document.addEventListener("visibilitychange", () => app.updateOwnership());
   for (const type of ["click", "keyup"]) addEventListener(type, () => app.line.handleUserInput());
   watchConnectionType();
-  if (navigator.serviceWorker) navigator.serviceWorker.onmessage = (event) => app.line.setChoice(event.data);
+  if (navigator.serviceWorker) navigator.serviceWorker.onmessage = (event) => replyToPing(event) || app.line.setChoice(event.data);
   setInterval(() => app.line.isBusy && view.render(), 1000); // For the call's duration.
   void app.updateOwnership(); // It renders the first screen.
 } else {

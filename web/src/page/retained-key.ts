@@ -1,5 +1,29 @@
 const lockPrefix = "mist/unlocked/";
 
+/** It reaches the pages whose Web Locks a deletion of the site's data has separated from those of this page. */
+const channel = new BroadcastChannel("mist/lock");
+
+type LockMessage = "revoke" | "query" | "unlocked";
+
+function postLockMessage(message: LockMessage): void {
+  channel.postMessage(message);
+}
+
+function addLockListener(message: LockMessage, handleMessage: () => void): void {
+  channel.addEventListener("message", ({ data }) => data === message && handleMessage());
+}
+
+/** Each other page that is unlocked and has lost its storage replies. `RetainedKey.isAnyRetained` may not see such a page. */
+export function queryUnlockedPages(): void {
+  postLockMessage("query");
+}
+
+/** Replies to another page's `queryUnlockedPages` if `isUnlocked` returns true, and calls `handleReply` for each reply of another page. */
+export function watchUnlockedPages(isUnlocked: () => boolean, handleReply: () => void): void {
+  addLockListener("query", () => isUnlocked() && postLockMessage("unlocked"));
+  addLockListener("unlocked", handleReply);
+}
+
 async function listLockNames(): Promise<string[]> {
   const { held = [] } = await navigator.locks.query();
   // A revocation briefly holds the lock too, but exclusively.
@@ -16,6 +40,7 @@ export class RetainedKey {
 
   constructor(handleRevocation: () => void) {
     this.#handleRevocation = handleRevocation;
+    addLockListener("revoke", () => this.#held && this.#revoke());
   }
 
   /** Reports whether any page, including this one, has a key. */
@@ -24,6 +49,7 @@ export class RetainedKey {
   }
 
   static async revokeAll(): Promise<void> {
+    postLockMessage("revoke");
     await Promise.all((await listLockNames()).map((name) => navigator.locks.request(name, { steal: true }, () => {})));
   }
 
@@ -45,15 +71,17 @@ export class RetainedKey {
           this.#held = { key, lockName, releaseLock };
           resolve();
         });
-      navigator.locks.request(lockName, { mode: "shared" }, holdLock).catch(() => {
-        this.clear();
-        this.#handleRevocation();
-      });
+      navigator.locks.request(lockName, { mode: "shared" }, holdLock).catch(() => this.#revoke());
     });
   }
 
   clear(): void {
     this.#held?.releaseLock();
     this.#held = undefined;
+  }
+
+  #revoke(): void {
+    this.clear();
+    this.#handleRevocation();
   }
 }

@@ -58,6 +58,7 @@ export function buildStorageLossScreen(view: View): Screen {
     createElement("aside", { class: "announced" }, createText("storageLostText")),
     createButton("storageRestore", () => view.runAction(() => view.app.restoreStorage().catch(explainRestoreError)), "primary"),
     createButton("export", () => view.openDialog({ name: "export" })),
+    view.app.session?.storage.hasPassphrase && createButton("lockNow", () => view.runAction(() => view.app.lock())),
     createButton("wipe", () => view.openDialog({ name: "wipe" }), "plain"),
   );
 }

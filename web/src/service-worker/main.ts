@@ -1,8 +1,9 @@
 import { watchErasures } from "../erasure.ts";
 import { type CallChoice, Notifications } from "../notifications.ts";
+import { pingMessage } from "../ping.ts";
 import { sleep } from "../timers.ts";
 import { BackgroundPhone } from "./background-phone.ts";
-import { hasVisiblePage, listPages } from "./pages.ts";
+import { hasVisiblePage, listPages, pingAllPages } from "./pages.ts";
 
 declare const self: ServiceWorkerGlobalScope;
 
@@ -25,6 +26,11 @@ self.addEventListener("fetch", (event) => event.respondWith(fetchFile(event.requ
 self.addEventListener("push", (event) => event.waitUntil(handlePush()));
 self.addEventListener("pushsubscriptionchange", (event) => event.waitUntil(handleSubscriptionChange()));
 self.addEventListener("notificationclick", (event) => event.waitUntil(handleClick(event)));
+self.addEventListener("message", (event) => event.waitUntil(handleMessage(event)));
+
+async function handleMessage({ data, ports }: ExtendableMessageEvent): Promise<void> {
+  if (data === pingMessage) ports[0]?.postMessage(await pingAllPages());
+}
 
 async function cacheFiles(): Promise<void> {
   // The name of each file in `assets` holds its hash. The others may be stale in the HTTP cache.
