@@ -167,8 +167,13 @@ func (p *Phone) startRequest(now clock.Time, address Address, request hotline.Me
 		if event.Kind != phone.EventOutcome {
 			return
 		}
-		_ = p.core.Hangup(now, event.Call) // It fails unless the attempt has connected.
-		switch reply := hotline.Parse(event.Data); {
+		reply := hotline.Parse(event.Data)
+		hangUp := p.core.Hangup
+		if reply.Kind == hotline.KindVerdict { // The hotline ends the call after timing.HotlineRequestTimeout anyway.
+			hangUp = p.core.HangupWithoutAck
+		}
+		_ = hangUp(now, event.Call) // It fails unless the attempt has connected.
+		switch {
 		case reply.Kind == hotline.KindVerdict:
 			handleVerdict(now, reply, nil)
 		case event.Outcome == phone.OutcomeConnected || event.Reason == phone.ReasonUnsupportedMedia || address.value.ID == new(p.store.profile.getPrivateKey()).GetID():

@@ -181,6 +181,7 @@ func (c *Call) handleHotlineMessage(now clock.Time, message hotline.Message) {
 			_ = c.phone.core.Cancel(now, attempt.id) // It fails only for an attempt that has an outcome, whose event follows.
 		}
 	case message.Kind == hotline.KindVerdict && message.Verdict == hotline.VerdictFull:
+		_ = c.phone.core.HangupWithoutAck(now, c.id) // It fails only for a call that has ended.
 		c.endInQueue(now, OutcomeBusy, ReasonQueueFull)
 	case message.Kind == hotline.KindVerdict && message.Verdict == hotline.VerdictExpired:
 		c.endInQueue(now, OutcomeTimedOut, ReasonQueueTimeout)

@@ -7,7 +7,5 @@
 - **Fix.** The hotline decides once on each invite, and refuses the excess as busy. Its phone counts its frames, and gives admissions and rejections only what its calls leave. A standby's proof, a ticket and a ringing callback take precedence.
   An operator repeats a refused report after 300 ms. A first version asked the queue for its callbacks under the phone's mutex, and deadlocked in a rush.
   A second had no allowance for a burst, and refused 14 of 200 callers who dialed within 2 s.
-- **Cost.** A caller beyond the burst gets `busy` instead of a late position. While operators take three calls a second, the hotline admits only 5 to 8 callers a second. That is an open bug, because the earlier code admitted all of 20 a second.
-  Those take 88 frames a second, just over the threshold of 260 in 3 s, and refusals then displace admissions. A threshold of 285, also with 270 for refusals, still refused some of 20 a second.
-  Not tried: sending each refusal once, and delaying updates of positions while the quota is short.
+- **Cost.** A caller beyond the burst gets `busy` instead of a late position. The first threshold also [refused some of 20 callers a second](hotline-refuses-below-its-rate.md).
 - **Tests.** `TestLastingRushKeepsTheHotlineWithinItsQuota`, `TestAdmissionKeepsTheFramesForAFloodOfInvitesWithinTheQuota`, `TestRushRefusesNewCallersAndNoOperatorOrStandby`.

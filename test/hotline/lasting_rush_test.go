@@ -10,8 +10,6 @@ import (
 
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/lab/cluster"
-	"github.com/vanterra/mist/internal/testutil/clustertest"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
@@ -112,14 +110,9 @@ func TestLastingRushKeepsTheHotlineWithinItsQuota(t *testing.T) {
 }
 
 func TestHotlineWithBusyOperatorsAdmitsTwentyCallersASecond(t *testing.T) {
-	clustertest.SkipIfShort(t)
-	t.Parallel()
-	knownissue.ExpectFailure(t, "a caller is not admitted", func(t *testing.T) {
-		t.Helper()
-		results := newFixture(t, clustertest.Start(t, cluster.Options{})).startRush(20)
-		for range 20 * 120 {
-			result := localphonetest.Receive(t, results)
-			require.True(t, result.Outcome == client.OutcomeConnected || result.Reason == client.ReasonQueueFull, "a caller is not admitted: %v", result)
-		}
-	})
+	results := startFixture(t, cluster.Options{}).startRush(20)
+	for range 20 * 120 {
+		result := localphonetest.Receive(t, results)
+		require.True(t, result.Outcome == client.OutcomeConnected || result.Reason == client.ReasonQueueFull, "a caller is not admitted: %v", result)
+	}
 }

@@ -248,10 +248,15 @@ type record struct {
 	followsAnswer bool
 	// precedesRing is set on the rejection of a call that has not rung, or whose deferred ring was never confirmed.
 	precedesRing bool
+	// needsNoAck is set on the HANGUP of Phone.HangupWithoutAck.
+	needsNoAck bool
 }
 
-// optionPrecedesRing is the empty optional field for record.precedesRing.
-const optionPrecedesRing = codec.OptionBit | 0x20
+// The empty optional fields for record.precedesRing and record.needsNoAck.
+const (
+	optionPrecedesRing = codec.OptionBit | 0x20
+	optionNeedsNoAck   = codec.OptionBit | 0x22
+)
 
 func (r *record) transcode(c *codec.Codec) {
 	codec.Uint8(c, &r.kind)
@@ -286,10 +291,13 @@ func (r *record) append(destination []byte) []byte {
 	if r.precedesRing {
 		destination = codec.AppendOption(destination, optionPrecedesRing, nil)
 	}
+	if r.needsNoAck {
+		destination = codec.AppendOption(destination, optionNeedsNoAck, nil)
+	}
 	return codec.Append(destination, func(c *codec.Codec) { r.transcode(c) })
 }
 
 func (r *record) parse(source []byte) bool {
-	*r = record{precedesRing: codec.HasOption(source, optionPrecedesRing)}
+	*r = record{precedesRing: codec.HasOption(source, optionPrecedesRing), needsNoAck: codec.HasOption(source, optionNeedsNoAck)}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { r.transcode(c) })
 }

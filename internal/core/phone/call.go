@@ -235,6 +235,11 @@ func (c *call) handleConnected(now clock.Time, via path, r *record) {
 	case recordProbe:
 		c.respond(now, via, record{kind: recordProbeAck})
 	case recordHangup:
+		if r.needsNoAck {
+			c.reportEnd(now, 0, ReasonPeerHangup)
+			c.close(now)
+			return
+		}
 		c.acceptEnd(now, via, 0, ReasonPeerHangup)
 	case recordOffer:
 		c.handleOffer(now, via, r)

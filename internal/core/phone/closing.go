@@ -21,6 +21,19 @@ func (p *Phone) Hangup(now clock.Time, id CallID) error {
 	return err
 }
 
+// HangupWithoutAck is Hangup for a call whose peer ends it by a timeout anyway. In a connected call it sends one HANGUP that draws no
+// HANGUP_ACK, which saves a frame of that peer's quota. A later message of the peer shows a loss, and starts an ordinary end.
+func (p *Phone) HangupWithoutAck(now clock.Time, id CallID) error {
+	c, err := p.calls.findActiveCall(id, stateConnected)
+	if err != nil {
+		return p.Hangup(now, id)
+	}
+	c.reportEnd(now, 0, ReasonHangup)
+	c.enterEndedState(now, stateEnded)
+	c.sendMessage(now, c.getPreferredPath(), record{kind: recordHangup, needsNoAck: true})
+	return nil
+}
+
 // reportEnd emits the last event of an active call: outcome for an attempt, and EventCallEnd otherwise. For a claim, also
 // a paused one, it releases the record instead. The call must leave its state next, which makes that event unique.
 func (c *call) reportEnd(now clock.Time, outcome Outcome, reason Reason) {

@@ -82,16 +82,18 @@ func FuzzHandlePacket(f *testing.F) {
 	})
 }
 
-// FuzzParse checks that a parsed message encodes to its input, apart from the padding.
+// FuzzParse checks that a parsed message encodes to its input, apart from the padding and the optional fields.
 func FuzzParse(f *testing.F) {
 	_, callee, _ := startSessions(f, newAttempt(false))
 	f.Add(sealKind(&callee, recordRinging))
 	f.Add((&body{form: formCancel}).append(nil))
 	f.Add((&record{kind: recordOffer, sequence: 1, fragment: fragment{1, 2, 3}, data: []byte("offer")}).append(nil))
+	f.Add((&record{kind: recordHangup, needsNoAck: true}).append(nil))
 	f.Add((&invitation{timeout: time.Second, description: []byte("offer")}).append(nil, false))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		requireEncoding := func(encoded []byte) {
 			message := codec.SkipOptions(data)
+			encoded = codec.SkipOptions(encoded)
 			require.Equal(t, message, append(encoded, make([]byte, len(message)-len(encoded))...))
 		}
 		if b := new(body); b.parse(data) {

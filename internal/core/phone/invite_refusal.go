@@ -67,7 +67,7 @@ func (t *callTable) repeatRefusal(now clock.Time, via path, delivery *signaling.
 // Under a flood these would use up the phone's quota of in-call frames, which its call needs.
 func (t *callTable) claimRejection(now clock.Time) bool {
 	drainTime := max(t.rejectionDrainTime, now).Add(timing.RejectionInterval)
-	if drainTime.Sub(now) > timing.RejectionBurst || !t.phone.host.hasSpareQuota(now) {
+	if drainTime.Sub(now) > timing.RejectionBurst || t.phone.host.quotaUsage.countFrames(now) >= maxRejectionFrameCount {
 		return false
 	}
 	t.rejectionDrainTime = drainTime

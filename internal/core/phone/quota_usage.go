@@ -10,8 +10,11 @@ import (
 // Routers drop a phone's in-call frames beyond 300 per timing.QuotaWindow, whichever call they belong to. A phone with
 // HostConfig.AdmitCall has many calls, so it counts those frames, and gives new attempts only what its calls leave.
 const (
-	// maxAdmissionFrameCount is the count from which the phone responds to no new attempt. The rest is for the variation of its calls.
-	maxAdmissionFrameCount = 260
+	// maxAdmissionFrameCount is the count from which the phone has no quota for a new call. The rest is for the variation of its calls.
+	// A hotline with a full queue, a standby, 20 new callers and three operators' calls a second sends 277 frames.
+	maxAdmissionFrameCount = 280
+	// maxRejectionFrameCount is the count from which it sends no rejection. It is lower, so that rejections do not cause more rejections.
+	maxRejectionFrameCount = 255
 	// maxInboxFrameCount is the count from which its inbox requests are timing.LoadedInboxRequestInterval apart.
 	maxInboxFrameCount = 200
 )

@@ -39,3 +39,17 @@ func TestAdmissionKeepsTheFramesForAFloodOfInvitesWithinTheQuota(t *testing.T) {
 		require.NotEmpty(t, f.takeSubmissions(request, signaling.KindRejection))
 	}
 }
+
+func TestRejectionsLeaveQuotaForAdmissions(t *testing.T) {
+	f, request := newRegisteredFixture(t)
+	f.phone.host.config.AdmitCall = func(Caller, []byte, bool) bool { return false }
+	for range maxAdmissionFrameCount - 40 {
+		f.phone.host.quotaUsage.recordFrame(f.now)
+	}
+	for range 40 {
+		invite, _, _ := f.newUnclaimedInvite()
+		f.deliver(request, invite)
+	}
+	require.NotEmpty(t, f.takeSubmissions(request, signaling.KindRejection))
+	require.True(t, f.phone.host.hasSpareQuota(f.now))
+}
