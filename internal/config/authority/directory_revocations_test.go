@@ -1,9 +1,6 @@
 package authority_test
 
 import (
-	"encoding/json"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -149,18 +146,7 @@ func TestRevokedPortalsAreListedOrCoveredByTheOldestVersion(t *testing.T) {
 
 func TestStateOfAnEarlierReleaseEndsAllButItsLastDirectory(t *testing.T) {
 	h := newRegionalHistory(t)
-	var state, network map[string]json.RawMessage
-	require.NoError(t, json.Unmarshal(h.readFile(authority.StateFile), &state))
-	require.NoError(t, json.Unmarshal(state["Network"], &network))
-	delete(network, "DirectoryRevocations")
-	var err error
-	state["Network"], err = json.Marshal(network)
-	require.NoError(t, err)
-	encoded, err := json.Marshal(state)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(h.path, authority.StateFile), encoded, 0o600))
-	h.signer, err = authority.Read(h.path)
-	require.NoError(t, err)
+	h.loadAsEarlierRelease()
 	h.publish()
 	h.requireOldestVersions(2, 2)
 	require.EqualValues(t, 1, h.readRevocations().GetOldestPortalVersion(), "that release has revoked no router")
