@@ -99,9 +99,6 @@ func Run(ctx context.Context, config Config, input LineReader) error {
 			s.queueLine(line)
 		case <-s.getExitTimer():
 			s.isInputPaused = false
-			if s.isScriptedTakeover {
-				exitErr = errTakeoverTimeout
-			}
 		case result := <-s.results:
 			s.finishCommand(result)
 		case call, isOpen := <-s.Phone.Incoming():
@@ -127,7 +124,11 @@ func Run(ctx context.Context, config Config, input LineReader) error {
 	err := s.closePhone()
 	cancel()
 	for s.pendingCount > 0 {
-		s.finishCommand(<-s.results)
+		result := <-s.results
+		s.finishCommand(result)
+		if s.isQuitting && s.isAbortedTakeover(result) {
+			exitErr = errors.Join(exitErr, errTakeoverIncomplete)
+		}
 	}
 	s.reportCalls()
 	if status, _ := s.Phone.GetStatus(); errors.Is(status.Err, client.ErrProfileChanged) {
@@ -135,6 +136,12 @@ func Run(ctx context.Context, config Config, input LineReader) error {
 		exitErr = status.Err
 	}
 	return errors.Join(exitErr, err)
+}
+
+// isAbortedTakeover reports whether result belongs to a script's takeover that the exit has interrupted.
+func (s *session) isAbortedTakeover(result result) bool {
+	isTakeover := result.request == nil && s.Takeover || result.request != nil && result.request.Command == "login"
+	return s.IsJSON && isTakeover && (errors.Is(result.err, client.ErrClosed) || errors.Is(result.err, context.Canceled))
 }
 
 // closePhone emits the reports that arrive until the phone is closed, which sends their acknowledgments.

@@ -2,7 +2,6 @@ package console
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -17,7 +16,7 @@ const (
 	quitTimeout = 1500 * time.Millisecond
 )
 
-var errTakeoverTimeout = fmt.Errorf("the login has not completed within %v, so another device may still receive the calls", timing.LogoutTimeout)
+var errTakeoverIncomplete = errors.New("the login has not completed, so another device may still receive the calls")
 
 // inputQueue holds the lines that wait for a login, so that the console can see a request to exit among them.
 type inputQueue struct {
@@ -48,7 +47,7 @@ func (s *session) queueLine(next line) {
 
 // takeLine returns the next line, unless it must wait.
 func (s *session) takeLine() (next line, isReady bool) {
-	if len(s.queue.lines) == 0 || s.mustCommandsWait() {
+	if len(s.queue.lines) == 0 || s.mustCommandsWait() || s.queue.lines[0].isExit && s.mustExitWait() {
 		return line{}, false
 	}
 	next, s.queue.lines = s.queue.lines[0].line, s.queue.lines[1:]
@@ -61,6 +60,11 @@ func (s *session) mustCommandsWait() bool {
 	isNetworkDown := s.status.Cut == client.CutFromOwnHome || slices.ContainsFunc(
 		[]error{client.ErrUnreachable, client.ErrUpgradeRequired, client.ErrUnknownHome}, func(err error) bool { return errors.Is(s.status.Err, err) })
 	return s.isInputPaused && !isNetworkDown && !s.status.IsWakeDelayed && (len(s.calls) == 0 || s.hasOwnTimeout)
+}
+
+// mustExitWait is true during a script's takeover, also while the network is down, unless the exit has a call to end.
+func (s *session) mustExitWait() bool {
+	return s.isInputPaused && s.isScriptedTakeover && len(s.calls) == 0
 }
 
 // getExitTimer returns nil unless a request to exit waits for a login, which has no timeout of its own.
