@@ -231,6 +231,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A phone with DeferRinging answered busy before any confirmation](bugs/busy-before-confirmed-ring.md)
 - [Callers of a busy phone got no response for 11 s](bugs/busy-waits-for-a-fetch.md)
 - [A call back to a phone in its own ringback neither rang nor was reported](bugs/call-back-is-never-reported.md)
+- [A call during a displaced phone's takeover ends as superseded](bugs/call-during-takeover-superseded.md)
 - [A call to a suspending phone waited with the logins](bugs/call-waited-with-the-logins.md)
 - [With SDES, a callback's member did not hear the operator](bugs/callback-with-sdes-is-silent.md)
 - [An awake callee dropped the invites of a new signer](bugs/callee-lacks-new-signer.md)
@@ -376,6 +377,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [An outage of a hotline's own lighthouses expelled its waiting callers](bugs/hotline-own-outage-expels-callers.md)
 - [A hotline's probes filled its operators' inboxes](bugs/hotline-probes-fill-inbox.md)
 - [Receipts of callback requests used up a hotline's admission](bugs/hotline-receipts-use-up-admission.md)
+- [A hotline with busy operators refused most of 20 callers a second](bugs/hotline-refuses-below-its-rate.md)
 - [A rejected callback rang again](bugs/hotline-rejected-callback-rings-again.md)
 - [A repeated callback request shared the fate of the earlier one](bugs/hotline-repeated-callback-lost.md)
 - [A returning instance reverted a sign-in, and expelled waiting callers](bugs/hotline-returning-instance-reverts-state.md)
@@ -608,6 +610,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A call that had rung was shown as missed after a logout](bugs/rung-call-shown-as-missed.md)
 - [A running phone kept using a home that its new file revoked](bugs/running-phone-kept-a-revoked-home.md)
 - [The end of a script's input abandoned its takeover](bugs/scripted-takeover-abandoned.md)
+- [A script's takeover exited with status 0 if no portal answered](bugs/scripted-takeover-without-portals.md)
 - [The SDK's search loaded the portals of a region that was cut off, and left them at the repair](bugs/sdk-search-during-a-cut.md)
 - [An SDK phone stayed at two portals without relays](bugs/sdk-stayed-at-isolated-portals.md)
 - [Incomplete or escaped SDP skipped the address filter](bugs/sdp-fragment-skips-filter.md)
@@ -730,6 +733,8 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A busy callee ignored calls that started within 7 s of its suspension](bugs/wake-with-full-memory-ignores-calls.md)
 - [A cancelled download counted as a backup](bugs/web-cancelled-backup-counts.md)
 - [The web phone said that someone may be calling although no push had arrived](bugs/web-false-possible-call.md)
+- [A tab that froze during a write blocked the other tabs for 60 s](bugs/web-frozen-write-blocks-tabs.md)
+- [The lock and the erasure missed a tab whose storage was deleted](bugs/web-lock-misses-separated-tab.md)
 - [A call in the web phone stayed silent after the loss of its microphone](bugs/web-microphone-ends.md)
 - [Three races in the web phone](bugs/web-phone-races.md)
 - [The web phone refused or lost ordinary input](bugs/web-phone-refuses-ordinary-text.md)

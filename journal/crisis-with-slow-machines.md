@@ -9,7 +9,7 @@ One machine runs a twenty-fifth of the crisis, or single routers at their share.
 3. Only if so: does `country-crisis-full-then-cut.toml` meet its gates at full size, and where does its time go?
 4. After [the next fix of the logins' gate](bugs/logins-misjudge-an-uplinks-queue.md), does the starved ninth's uplink still overflow at the storm's peak, and do the calls return after the cut?
 
-**The answer to the second is no, so the full size was not run.** Its table of where the time goes is still [the earlier one](where-the-time-goes.md).
+The eight runs below answered the second with no. After the fix of the fourth question it is yes, and [that run and the full size](crisis-at-full-size.md) have their own entry.
 
 ## The runs
 
@@ -65,5 +65,5 @@ The remainder is waiting for packets or timers. The disks were not measured. All
 - **The machines are too noisy for a target of 99.9%.** In runs 1 and 5 one simulator stalled for 7 to 8 s, and its calls count as misses.
 - **Run 8 did not recover from the cut.** The relays refused 1 to 8% of the crossing calls in each of the last four windows. It is the only run with [the last fixes](bugs/delays-after-a-repair.md), which send hang-ups at the repair and
   [end the pacing of logins](bugs/jitter-starved-logins-after-a-cut.md) after 32 s, but it also had the most steal.
-  Three alternating runs of `country-cut-share.toml` point to the steal. 4ced6a18 recovered in 1, 1 and 1 s, and 06b163c6 in 38, 1 and 1 s. In that first run its CPUs waited 2,702 s for the host's, and under 22 s in all the others.
+  Three alternating runs of `country-cut-share.toml` pointed to the steal, [wrongly](crisis-at-full-size.md). 4ced6a18 recovered in 1, 1 and 1 s, and 06b163c6 in 38, 1 and 1 s. In that first run its CPUs waited 2,702 s for the host's, and under 22 s in all the others.
   Within the home they had 99.92, 99.93 and 99.96%, against 1.61, 99.96 and 99.94%. So a machine that withholds 29% of the CPU time from all routers and phones together still fails almost every call.

@@ -110,3 +110,25 @@ func TestLoginsWaitBehindALongQueueThatTheirRefusalDrains(t *testing.T) {
 		})
 	}
 }
+
+func TestLoginsKeepTheirLeastShareBehindALongQueueWhileCallsAreRefused(t *testing.T) {
+	u := &bufferedUplink{uplinkLoad: newUplinkLoad(t), queue: 150 * time.Millisecond}
+	// offerSurge returns the logins' share of the admitted cost.
+	offerSurge := func(duration time.Duration) float64 {
+		const interval = 10 * time.Millisecond
+		var loginCost, callCost float64
+		for range duration / interval {
+			u.now = u.now.Add(interval)
+			if _, isAdmitted := u.offerFrame(wire.ClassInvite); isAdmitted {
+				callCost++
+			}
+			if _, isAdmitted := u.offerFrame(wire.ClassRegister); isAdmitted {
+				loginCost += 1.0 / 6
+			}
+		}
+		require.Less(t, callCost, float64(duration/interval)/2, "most calls must be refused")
+		return loginCost / (loginCost + callCost)
+	}
+	offerSurge(timing.LoginYieldTime + 10*time.Second)
+	require.InDelta(t, 0.05, offerSurge(10*time.Second), 0.03)
+}

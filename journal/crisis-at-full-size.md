@@ -1,0 +1,49 @@
+# The ninth keeps its 99%, and the full size does not
+
+This answers the third and fourth question of [the crisis with slow machines](crisis-with-slow-machines.md#the-questions). Each size ran once. Together they took about 445 core-hours.
+
+## The ninth, with a tenth of its routers starved
+
+d295d125 had the first valid run: no simulator warned, and most roles had 2 to 13% of steal. That steal is lower than in all but one earlier run, so the gain is not only that of [the fix](bugs/logins-misjudge-an-uplinks-queue.md).
+
+- The uplink did not overflow at the storm's peak. The country's worst window before the cut was 99.15%, and is the one that the cut ends. The others had 99.84% in the storm, and the home 99.897% during the cut.
+- Calls across the border were back at 99% only after 33 s. The windows look like those of run 8, so that was [a real regression](overflow-after-a-repair.md), and not the steal. `country-cut-share.toml` does not show it.
+- The slowest login took 107 s, and waited through the cut. There was no violation, and all 20,000 attempts of the roll call rang.
+
+## The full size
+
+38bf8e2f ran with 1,152 routers on 285 machines of 1,261 vCPUs. **The run is not valid, and misses every gate.** Each role had 11 to 18% of steal in the storm, but the simulators' machines had between 3 and 66%.
+Those with 64 and 66% started only 31 and 10% of their attempts, and those with 52 and 43% fell behind by 6%. Their phones answered minutes late. The run never finished its calls, so I stopped it before its roll call.
+
+| Phase | The country: ring success; worst window | The others | Slowest login |
+| --- | --- | --- | --- |
+| Surge | 92.4; 91.0% | 87.1; 86.0% | 27 s |
+| Storm | 85.5; 80.6% | 80.0; 71.3% | 580 s |
+| Cut | 87.7; 72.5% within the home | 86.1; 85.1% | 463 s |
+| Repair | 79.5; 53.6% | 85.7; 84.7% | 382 s |
+
+| Process in the storm, in % of one core | Computing | System calls | In the run queue | The busiest one |
+| --- | --- | --- | --- | --- |
+| Portal in the country | 18 | 10 | 10 | 41 |
+| Relay in the country | 35 | 23 | 14 | 65 |
+| Regional spine | 29 | 12 | 10 | 43 |
+| Regional lighthouse | 26 | 11 | 24 | 66 |
+| Regional push gateway | 35 | 15 | 50 | 58 |
+| Global lighthouse | 26 | 13 | 33 | 66 |
+| Simulator | 185 | 69 | 137 | 318 |
+
+Half of the 4,000,000 first logins had finished after 57 s, 90% after 106 s, and the last after 216 s. In the storm the median ringback at a sleeping callee took 1,341 ms less the push's delay, against 1,108 ms in the ninth, and the slowest 1% over 32 s.
+
+The four simulators do not explain all misses. In a sample of 80,000 misses, 36% had no phone of the four simulators that occur most often in it. Those were not traced.
+
+## Its violations
+
+There were 5,120 in 5.5 million attempts: 711 `lost-call`, 3 `ringback-without-ring`, 23 `missing-end` and 4,383 `lost-hangup`. None was a second ring or a ring at a displaced device. All but three have a phone of the four simulators that fell behind.
+
+- Two attempts in the storm ended as `busy/overload` after 1.4 and 1.8 s, had a push about 0.5 s later, and were never reported. Both callers had restarted before.
+- One callee got an answer's confirmation and the hang-up together, 73 s after that hang-up. The call began about 5 s before the cut.
+
+## What a next run needs
+
+The simulators are the weak point, because one slow machine spoils every call of its phones. Measure each machine's steal during the setup, and replace the worst before the load starts, or use more and smaller shards.
+The wait for the last calls has no bound while it makes progress, and cost 5 minutes of all machines.
