@@ -157,24 +157,31 @@ func TestTabThatFreezesDuringAWriteBlocksNoOtherTab(t *testing.T) {
 func TestTabThatWasFrozenDuringADeletionSharesItsLocks(t *testing.T) {
 	t.Parallel()
 	knownissue.ExpectFailure(t, "the tab has kept the Web Locks of the deleted storage", func(t *testing.T) {
-		n := startNetwork(t, networkOptions{})
-		owner := n.join(n.startBrowser(aliceFrequency), "Alice")
-		owner.startScripts = []string{`Object.defineProperty(document, "hidden", { value: true, configurable: true })`}
-		p := owner.openPage(string(n.site))
-		p.waitFor("#useHere")
-		p.setLifecycleState("frozen")
-		owner.close()
-		observer := p.openPage(string(n.site) + "manifest.json")
-		observer.waitUntil(`location.pathname === "/manifest.json"`)
-		n.deleteSiteData(observer, "all")
-		p.setLifecycleState("active")
-		p.waitFor("#invitation")
-		p.waitUntil("navigator.serviceWorker.getRegistration().then((registration) => registration?.active)")
-		observer = p.openPage(string(n.site) + "manifest.json")
-		observer.waitUntil(`location.pathname === "/manifest.json"`)
-		require.Eventually(t, func() bool {
-			isShared, _ := tryEvaluate[bool](observer.target, `navigator.locks.query().then(({ held }) => held.some(({ name }) => name === "mist"))`)
-			return isShared
-		}, 5*time.Second, pollInterval, "the tab has kept the Web Locks of the deleted storage")
+		// Chromium sometimes shares the locks by itself, so one trial could pass.
+		for range 6 {
+			requireSharedLocksAfterADeletion(t)
+		}
 	})
+}
+
+func requireSharedLocksAfterADeletion(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	owner := n.join(n.startBrowser(aliceFrequency), "Alice")
+	owner.startScripts = []string{`Object.defineProperty(document, "hidden", { value: true, configurable: true })`}
+	p := owner.openPage(string(n.site))
+	p.waitFor("#useHere")
+	p.setLifecycleState("frozen")
+	owner.close()
+	observer := p.openPage(string(n.site) + "manifest.json")
+	observer.waitUntil(`location.pathname === "/manifest.json"`)
+	n.deleteSiteData(observer, "all")
+	p.setLifecycleState("active")
+	p.waitFor("#invitation")
+	p.waitUntil("navigator.serviceWorker.getRegistration().then((registration) => registration?.active)")
+	observer = p.openPage(string(n.site) + "manifest.json")
+	observer.waitUntil(`location.pathname === "/manifest.json"`)
+	require.Eventually(t, func() bool {
+		isShared, _ := tryEvaluate[bool](observer.target, `navigator.locks.query().then(({ held }) => held.some(({ name }) => name === "mist"))`)
+		return isShared
+	}, 5*time.Second, pollInterval, "the tab has kept the Web Locks of the deleted storage")
 }
