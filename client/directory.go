@@ -110,6 +110,14 @@ func (k *knownDirectory) isFirstLogin() bool {
 	return !k.hasUntrustedCache && (k.cache == nil || !k.cache.HasCleartext())
 }
 
+// hasEndedPortals reports whether a revocation has ended all portals of the stored directory.
+func (k *knownDirectory) hasEndedPortals() bool {
+	if k.cache == nil {
+		return k.hasUntrustedCache
+	}
+	return k.cache.Directory.Version < k.listRevocations().GetOldestPortalVersion()
+}
+
 func (k *knownDirectory) setCache(cache *topology.DirectoryCache) {
 	k.cache = cache
 	k.directory = cache.MergeBootstrap(k.getUsableBootstrap(), k.listUsableEarlierFiles()...)
@@ -119,7 +127,7 @@ func (k *knownDirectory) setCache(cache *topology.DirectoryCache) {
 // applyRevocations changes k.directory, which must not be shared yet.
 func (k *knownDirectory) applyRevocations() {
 	revocations := k.listRevocations()
-	if k.cache != nil && k.cache.Directory.Version < revocations.GetOldestPortalVersion() {
+	if k.cache != nil && k.hasEndedPortals() {
 		k.directory.Regions = k.listBootstrapRegions() // The directory may list a revoked portal that revocations lacks.
 	}
 	k.directory.ApplyRevocations(revocations)

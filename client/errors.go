@@ -41,11 +41,23 @@ var (
 	ErrUnreachable     = transport.ErrNoReply
 	// ErrRegionIsolated is the ErrUnreachable of a phone whose portals answer, but reach no spine.
 	ErrRegionIsolated = transport.ErrIsolated
+	// ErrRegionPortalsUnknown is the ErrUnreachable of a phone that knows no portal of Options.Region, because a bootstrap file has
+	// revoked the earlier ones and lists none.
+	ErrRegionPortalsUnknown error = regionPortalsUnknownError{}
 	// ErrOverloaded means that the network has refused to wake the phone for an outgoing call.
 	ErrOverloaded      = errors.New("the network is overloaded; try again in a few seconds")
 	ErrUpgradeRequired = errors.New("the network no longer speaks this program's protocol version: upgrade the program")
 	ErrUnknownRegion   = errors.New("the network has no such region")
 )
+
+// regionPortalsUnknownError omits the text of ErrUnreachable, which names other causes.
+type regionPortalsUnknownError struct{}
+
+func (regionPortalsUnknownError) Error() string {
+	return "the phone knows no valid portal of the chosen region: install a bootstrap file that lists that region, or choose another region"
+}
+
+func (regionPortalsUnknownError) Unwrap() error { return ErrUnreachable }
 
 const loginHint = "log in once to move the identity to this device (--login, or Phone.Login in the SDK)"
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -32,5 +33,38 @@ func TestRestrictedPhoneWaitsForAFileThatListsItsRegion(t *testing.T) {
 
 		network.installRegionalBootstrap(profile, 1, 3)
 		require.Equal(t, []topology.RouterID{3}, listSearchedPortals())
+	}
+}
+
+func TestRestrictedPhoneWithoutPortalsSearchesNoRegionAndNamesTheCause(t *testing.T) {
+	t.Parallel()
+	// A file names each region with a home, even without its portals.
+	for name, id := range map[string]topology.GroupID{"omitted region": 2, "region with a home": regionalHome.GetRegion()} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			profile, network := copyFixture(t), newRevokingAuthority(t)
+			region := topology.Region{ID: id, Name: "fr", Portals: []topology.PortalEntry{{ID: 3, PublicKey: [32]byte{3}}}}
+			network.directory.Regions = append(network.directory.Regions, region)
+			network.installRegionalBootstrap(profile, 1)
+			network.storeDirectory(profile)
+			network.directory.Version, network.directory.Revocations = 2, topology.Revocations{OldestVersion: 2}
+			network.installRegionalBootstrap(profile, 1)
+
+			running, err := Start(profile, Options{Region: "fr"})
+			require.NoError(t, err)
+			t.Cleanup(func() { require.NoError(t, running.Close()) })
+			go func() { _ = running.Login(t.Context()) }()
+			status, changed := running.GetStatus()
+			for ; status.Err == nil; status, changed = running.GetStatus() {
+				<-changed
+			}
+			require.ErrorIs(t, status.Err, ErrRegionPortalsUnknown)
+			require.ErrorIs(t, status.Err, ErrUnreachable)
+			require.NoError(t, running.Close())
+			running.searchDelay = timing.SearchBackoff
+			query, err := running.buildQuery()
+			require.NoError(t, err)
+			require.Empty(t, listPortalIDs(query.Regions))
+		})
 	}
 }

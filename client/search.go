@@ -76,7 +76,7 @@ func (p *Phone) buildQuery() (transport.Query, error) {
 			return query, err
 		case (err != nil || len(region.Portals) == 0) && p.store.isFirstLogin():
 			// A bootstrap file lists only some regions. Any of them can supply the directory.
-		case err != nil: // The phone waits for a file that lists the region.
+		case p.lacksRegionPortals(): // The phone waits for a file that lists the region.
 			query.Regions = nil
 		case p.searchDelay > 0 && p.store.isBootstrapAhead(region):
 			isChosen := func(listed topology.Region) bool { return listed.ID == region.ID }
@@ -96,6 +96,15 @@ func (p *Phone) buildQuery() (transport.Query, error) {
 	}
 	p.addUnlistedSets(&query)
 	return query, nil
+}
+
+// lacksRegionPortals reports whether only a bootstrap file can give the phone a listed portal of Options.Region.
+func (p *Phone) lacksRegionPortals() bool {
+	if p.options.Region == "" || p.store.isComplete() || p.store.isFirstLogin() {
+		return false
+	}
+	region, err := p.findUsableRegion()
+	return err != nil || len(region.Portals) == 0 && p.store.hasEndedPortals() // A file names each region with a home, even without portals.
 }
 
 func (p *Phone) findRegion(name string) (*topology.Region, error) {
@@ -148,6 +157,9 @@ func (p *Phone) getHome() *topology.HomeDirectory {
 
 func (p *Phone) finishSearch(now clock.Time, reply transport.Reply, err error) {
 	if err != nil {
+		if p.lacksRegionPortals() && !p.options.UnlistedOnly && !errors.Is(err, ErrRegionIsolated) {
+			err = ErrRegionPortalsUnknown
+		}
 		p.retrySearch(err)
 		return
 	}

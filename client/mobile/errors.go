@@ -71,8 +71,9 @@ const (
 
 // These errors have the code of the error of which they are a case. Only the message tells them apart.
 const (
-	ErrorDeviceIDLost   = ErrorSuperseded
-	ErrorRegionIsolated = ErrorUnreachable
+	ErrorDeviceIDLost         = ErrorSuperseded
+	ErrorRegionIsolated       = ErrorUnreachable
+	ErrorRegionPortalsUnknown = ErrorUnreachable
 )
 
 var errInvalidAddress = errors.New("invalid address")

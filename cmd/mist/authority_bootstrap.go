@@ -27,6 +27,10 @@ func (a *authorityCommands) newIssueBootstrapCommand() *cobra.Command {
 			return err
 		}
 		command.PrintErrf("The file lists %s.\n", strings.Join(names, ", "))
+		if omitted := signer.ListOmittedRegions(names); len(omitted) > 0 {
+			command.PrintErrf("It revokes the portals of older directories, so do not give it to a user who has chosen one of these regions with --region: %s.\n",
+				strings.Join(omitted, ", "))
+		}
 		_, err = command.OutOrStdout().Write(contents)
 		return err
 	}

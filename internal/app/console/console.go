@@ -162,6 +162,7 @@ func (s *session) reportStatus() <-chan struct{} {
 		report.IsLinkTooSlow != previous.IsLinkTooSlow || report.IsTraceable != previous.IsTraceable ||
 		report.IsSubscriptionGone != previous.IsSubscriptionGone || report.Cut != previous.Cut ||
 		errors.Is(status.Err, client.ErrRegionIsolated) != errors.Is(s.status.Err, client.ErrRegionIsolated) ||
+		errors.Is(status.Err, client.ErrRegionPortalsUnknown) != errors.Is(s.status.Err, client.ErrRegionPortalsUnknown) ||
 		status.State == client.StateOnline && (report.Region != previous.Region || report.Transport != previous.Transport || report.IsUnlisted != previous.IsUnlisted) {
 		s.emit(report)
 	}

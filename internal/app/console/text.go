@@ -130,6 +130,8 @@ func formatStatus(e *event) string {
 		return fmt.Sprintf("Your home, %s, is cut off from where you are, so you cannot call or be called. Still trying.", safetext.Escape(e.Home))
 	case e.Cut == client.CutFromOwnHome, e.Message == client.ErrRegionIsolated.Error():
 		return "Portals answer, but their region is cut off from the rest of the network. Still trying."
+	case e.Message == client.ErrRegionPortalsUnknown.Error():
+		return "This phone knows no valid portal of the region that you chose. Install a bootstrap file that lists that region, or choose another one."
 	case e.Reason == "unknown_home":
 		return "The network no longer has your regional home, so you cannot call or be called. Ask your organization for a new invitation."
 	case e.Reason == "unreachable":

@@ -51,6 +51,21 @@ func (a *Authority) IssueBootstrap(portalNames, regionNames []string) (contents 
 	return contents, listedNames, err
 }
 
+// ListOmittedRegions returns the regions in which a bootstrap file can leave a restricted phone no portal. portalNames is the result of IssueBootstrap.
+func (a *Authority) ListOmittedRegions(portalNames []string) (regionNames []string) {
+	network := a.getPublishedNetwork()
+	directory := network.GetDirectory()
+	if !directory.NeedsAllRegions() {
+		return nil
+	}
+	for _, region := range directory.Regions {
+		if !slices.ContainsFunc(portalNames, func(name string) bool { return network.FindNode(name).Group == region.ID }) {
+			regionNames = append(regionNames, region.Name)
+		}
+	}
+	return regionNames
+}
+
 func drawPortals(directory *topology.Directory, regionNames []string) (portals []topology.RouterID, _ error) {
 	for _, name := range regionNames {
 		index := slices.IndexFunc(directory.Regions, func(region topology.Region) bool { return region.Name == name })
