@@ -105,8 +105,13 @@ func (c *call) handleGrant(now clock.Time, delivery *signaling.Delivery) (hasRun
 // refuseClaim abandons a claim whose record is decided, or pauses it if its screening is deferred. It returns false if the call may ring.
 func (c *call) refuseClaim(now clock.Time, isOwnClaim bool) (isRefused bool) {
 	switch screening := c.phone.screenCaller(c.peer); {
-	case screening.isBlocked():
-		c.finalKind, c.isSuppressed = recordReject, screening == ScreeningIgnore
+	case screening == ScreeningIgnore:
+		c.finalKind, c.isSuppressed = recordReject, true
+	case screening == ScreeningRefuse:
+		c.isSuppressed = false
+		if isOwnClaim { // Otherwise another process may have rung, and the caller gets recordGone.
+			c.finalKind = recordReject
+		}
 	case !isOwnClaim:
 	case screening == ScreeningDefer:
 		c.pauseClaim(now)

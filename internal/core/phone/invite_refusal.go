@@ -34,8 +34,12 @@ func (t *callTable) refuseInvite(now clock.Time, attempt *incomingAttempt, kind 
 	}
 }
 
-// sendRefusal lets the phone's leader hold the refusal for as long as the record may be claimed.
+// sendRefusal lets the phone's leader hold the refusal for as long as the record may be claimed. Once another process has claimed
+// that, the refusal becomes recordGone: any other would pass for the response of a user whose phone has rung.
 func (t *callTable) sendRefusal(now clock.Time, attempt *incomingAttempt, invite *incomingInvite) {
+	if invite.delivery.State == signaling.RecordClaimed && !t.incoming.IsOwnClaim(&invite.delivery) {
+		attempt.Refusal = uint8(recordGone)
+	}
 	p, kind := t.phone, recordKind(attempt.Refusal)
 	refusal := record{kind: kind, precedesRing: kind == recordGone}
 	if invite.delivery.State > signaling.RecordPending {
