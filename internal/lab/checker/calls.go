@@ -165,10 +165,15 @@ func (c *Checker) checkEnd(call *replay.Call, side history.Side) {
 	}
 }
 
-// isDisplacedByRestoration reports whether the phone at side has left call as superseded, and has a lower version than one that its group has lost.
-// The device with that version displaces it without a login, and is acknowledged only afterward.
+// isDisplacedByRestoration reports whether the phone at side has left call as superseded, and another device can have restored a higher
+// version that its group had lost. That device needs no login, but must be running, and is acknowledged only afterward. A restoration
+// before the start of call would have kept it from connecting.
 func (c *Checker) isDisplacedByRestoration(call *replay.Call, side history.Side) bool {
-	identity := call.Phones[side].Identity
-	version := c.state.GetBinding(identity).Version
-	return call.EndReasons[side] == history.ReasonSuperseded && version != 0 && version < c.losses[identity].version
+	displaced := call.Phones[side]
+	version := c.state.GetBinding(displaced.Identity).Version
+	return call.EndReasons[side] == history.ReasonSuperseded && version != 0 && slices.ContainsFunc(c.losses[displaced.Identity].holders, func(h holder) bool {
+		since := max(h.lossTime, call.Times[replay.GetEntryStep(side)]-maxRingDelay) // Its request may have been in flight.
+		return h.version > version && h.incarnation != displaced.Incarnation &&
+			c.state.GetPhone(replay.PhoneID{Identity: displaced.Identity, Incarnation: h.incarnation}).HasRunSince(since)
+	})
 }

@@ -74,11 +74,22 @@ type loss struct {
 	// version is the highest that has been lost.
 	version uint64
 	times   []time.Duration
+	holders []holder
+}
+
+// holder is the incarnation that had an identity's highest acknowledged version at a loss.
+type holder struct {
+	incarnation, version uint64
+	lossTime             time.Duration
 }
 
 func (c *Checker) observeLoss(event *history.Event) {
 	binding, previous := c.state.GetBinding(event.Identity), c.losses[event.Identity]
-	c.losses[event.Identity] = loss{max(binding.Version, previous.version), append(previous.times, event.Time)}
+	holders := previous.holders
+	if binding.Version != 0 {
+		holders = append(holders, holder{binding.Incarnation, binding.Version, event.Time})
+	}
+	c.losses[event.Identity] = loss{max(binding.Version, previous.version), append(previous.times, event.Time), holders}
 	binding.Version = 0
 	delete(c.earlyRings, event.Identity)
 }

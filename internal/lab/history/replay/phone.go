@@ -21,6 +21,8 @@ type Phone struct {
 	LoginTime time.Duration
 	// PowerOffTime is Never while the phone has power.
 	PowerOffTime time.Duration
+	// logoutTime is Never unless a logout has followed the latest login.
+	logoutTime time.Duration
 	// ExitTime is when the process was suspended or killed, or Never while it runs.
 	ExitTime time.Duration
 	// LastExitTime is the latest ExitTime other than Never.
@@ -38,7 +40,6 @@ type Phone struct {
 	ActiveCalls, TotalCalls uint32
 	// WasAcknowledged reports that the phone has accepted an acknowledgment.
 	WasAcknowledged bool
-	isLoggedOut     bool
 }
 
 // Binding is what the acknowledgments say about one identity.
@@ -76,12 +77,17 @@ func (s *State) GetBinding(identity history.Identity) *Binding {
 }
 
 var newPhone = Phone{
-	LoginTime: Never, PowerOffTime: Never, ExitTime: Never, WakeTime: Never,
+	LoginTime: Never, PowerOffTime: Never, logoutTime: Never, ExitTime: Never, WakeTime: Never,
 	LastExitTime: math.MinInt64, LastKillTime: math.MinInt64, KilledUntil: math.MinInt64, LastCallEndTime: math.MinInt64, requestTime: math.MinInt64,
 }
 
 // IsAsleep holds from the end of the process until the acknowledgment of the next wake.
 func (p *Phone) IsAsleep() bool { return p.ExitTime != Never || p.WakeTime != Never }
+
+// HasRunSince reports whether the phone has had power, a process and no logout at some time from since until now.
+func (p *Phone) HasRunSince(since time.Duration) bool {
+	return min(p.PowerOffTime, p.ExitTime, p.logoutTime) >= since
+}
 
 // applyProcessEvent leaves the binding available, because a push reaches a phone without a process.
 func (p *Phone) applyProcessEvent(event *history.Event) {
@@ -150,7 +156,7 @@ func (s *State) applyRegistration(event *history.Event) {
 		binding.pendingLogins++
 		phone.ExitTime, phone.Device = Never, event.Device
 		phone.LoginTime, phone.requestTime = min(phone.LoginTime, event.Time), event.Time
-		phone.PowerOffTime, phone.isLoggedOut = Never, false
+		phone.PowerOffTime, phone.logoutTime = Never, Never
 	case history.KindRegisterAck:
 		// A registration that started after the abandoned login lost power has changed the version
 		// that the login's compare-and-swap expects.
@@ -168,7 +174,7 @@ func (s *State) applyRegistration(event *history.Event) {
 			binding.abandonedTime = event.Time
 		}
 	default:
-		phone.LoginTime, phone.isLoggedOut = Never, true
+		phone.LoginTime, phone.logoutTime = Never, min(phone.logoutTime, event.Time)
 		if wasPending {
 			binding.abandonedTime = event.Time
 		}
@@ -177,7 +183,7 @@ func (s *State) applyRegistration(event *history.Event) {
 		phone = s.GetPhone(PhoneID{event.Identity, binding.Incarnation})
 	}
 	isContested := binding.pendingLogins > 0 || binding.abandonedTime != Never
-	if !binding.IsRegistered() || isContested || phone.PowerOffTime != Never || phone.isLoggedOut {
+	if !binding.IsRegistered() || isContested || phone.PowerOffTime != Never || phone.logoutTime != Never {
 		binding.AvailableSince = Never
 	} else {
 		binding.AvailableSince = min(binding.AvailableSince, event.Time)
