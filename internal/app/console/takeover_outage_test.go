@@ -10,7 +10,6 @@ import (
 	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/testutil/clustertest"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 	"github.com/vanterra/mist/internal/testutil/pushtest"
 )
@@ -48,27 +47,24 @@ func TestQuitOfAScriptWaitsForItsTakeoverWhileUnreachable(t *testing.T) {
 
 func TestCallDuringTheTakeoverOfADisplacedPhoneRings(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, `the attempt has ended: .*superseded`, func(t *testing.T) {
-		t.Helper()
-		service := pushtest.Start(t)
-		network := clustertest.Start(t, cluster.Options{PushServices: []string{service.URL}})
-		profile, portals := localphonetest.NewProfile(t, network, "Alice"), network.ListRouters(topology.Portal)
-		alice, bob := startOnlinePhone(t, profile), startOnlinePhone(t, localphonetest.NewProfile(t, network, "Bob"))
-		alice.send("vapid-key", nil)
-		issued := service.Subscribe(fmt.Sprint(alice.expect("vapid_key", nil)["key"]))
-		alice.run("suspend", object{"endpoint": issued.Endpoint, "p256dh": issued.PublicKey, "auth": issued.AuthSecret})
-		exportPath, otherDirectory := t.TempDir()+"/identity.pem", t.TempDir()+"/profile"
-		runMist(t, 0, "", "phone", "--profile", profile.GetDirectory(), "export", exportPath)
-		runMist(t, 0, "", "phone", "--profile", otherDirectory, "import", exportPath)
-		startPhone(t, otherDirectory, "--login").WaitForLine(`"state":"online"`)
-		network.Pause(portals...)
-		alice.run("roam", nil) // The wake cannot use its saved route.
-		alice.send("login", nil)
-		alice.WaitForLine(`"reason":"unreachable"`)
-		alice.run("call", object{"peer": bob.address})
-		network.Resume(portals...)
-		line := alice.WaitForLine(`^\{"event":"(ringing|ended)".*`)[0]
-		require.NotContains(t, line, `"event":"ended"`, "the attempt has ended: %s", line)
-		bob.expect("incoming", nil)
-	})
+	service := pushtest.Start(t)
+	network := clustertest.Start(t, cluster.Options{PushServices: []string{service.URL}})
+	profile, portals := localphonetest.NewProfile(t, network, "Alice"), network.ListRouters(topology.Portal)
+	alice, bob := startOnlinePhone(t, profile), startOnlinePhone(t, localphonetest.NewProfile(t, network, "Bob"))
+	alice.send("vapid-key", nil)
+	issued := service.Subscribe(fmt.Sprint(alice.expect("vapid_key", nil)["key"]))
+	alice.run("suspend", object{"endpoint": issued.Endpoint, "p256dh": issued.PublicKey, "auth": issued.AuthSecret})
+	exportPath, otherDirectory := t.TempDir()+"/identity.pem", t.TempDir()+"/profile"
+	runMist(t, 0, "", "phone", "--profile", profile.GetDirectory(), "export", exportPath)
+	runMist(t, 0, "", "phone", "--profile", otherDirectory, "import", exportPath)
+	startPhone(t, otherDirectory, "--login").WaitForLine(`"state":"online"`)
+	network.Pause(portals...)
+	alice.run("roam", nil) // The wake cannot use its saved route.
+	alice.send("login", nil)
+	alice.WaitForLine(`"reason":"unreachable"`)
+	alice.run("call", object{"peer": bob.address})
+	network.Resume(portals...)
+	line := alice.WaitForLine(`^\{"event":"(ringing|ended)".*`)[0]
+	require.NotContains(t, line, `"event":"ended"`, "the attempt has ended: %s", line)
+	bob.expect("incoming", nil)
 }

@@ -29,11 +29,8 @@ func (c *call) releaseHeldAttempt(now clock.Time) {
 // replaceTenure is endTenure within a login that continues. It keeps the held attempts, which no peer has been sent.
 func (g *registration) replaceTenure() {
 	calls := &g.phone.calls
-	var held []*call
-	if !g.login.takeover {
-		held = slices.DeleteFunc(slices.Clone(calls.entries), func(c *call) bool { return !c.isHeld() })
-		calls.entries = slices.DeleteFunc(calls.entries, (*call).isHeld)
-	}
+	held := slices.DeleteFunc(slices.Clone(calls.entries), func(c *call) bool { return !c.isHeld() })
+	calls.entries = slices.DeleteFunc(calls.entries, (*call).isHeld)
 	g.endTenure(ReasonSuperseded)
 	calls.entries = append(calls.entries, held...)
 }
