@@ -79,3 +79,10 @@ func (p *Phone) GetAcknowledgedVersion() uint64 {
 	defer p.mutex.Unlock()
 	return p.core.GetAcknowledgedVersion()
 }
+
+// IsSavingSuspension reports whether the network has confirmed a suspension whose write is in progress.
+func (p *Phone) IsSavingSuspension() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.status.State == StateSuspending && p.lifecycle.IsAsleep()
+}

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vanterra/mist/client/internal/transport"
@@ -90,6 +91,8 @@ type Phone struct {
 	options    Options
 	goroutines sync.WaitGroup
 	closeOnce  sync.Once
+	// suspendCallCount counts the calls of Suspend from their first step until they return.
+	suspendCallCount atomic.Int32
 
 	// mutex serializes the core, and guards the fields below and those of every Call.
 	mutex     sync.Mutex

@@ -72,13 +72,21 @@ func (p *Phone) SetPushSubscription(ctx context.Context, subscription PushSubscr
 // It does not complete while ScreenCall returns VerdictDefer for a caller who waits.
 //
 // Suspend fails with ErrCallInProgress during a call or if one comes in, with ErrSuspendAbandoned after a later call of Login, Resume or Dial, and
-// with the errors of SetPushSubscription. The phone then stays awake, as it does if ctx ends first. Overlapping calls of Suspend share one suspension.
+// with the errors of SetPushSubscription. The phone then stays awake, as it does if ctx ends first. Overlapping calls of Suspend share one suspension,
+// unless the network has already confirmed that and a call has another subscription or a later acknowledgment to send.
 func (p *Phone) Suspend(ctx context.Context, subscription PushSubscription) error {
 	parsed, err := push.ParseSubscription(subscription.Endpoint, subscription.PublicKey, subscription.AuthSecret)
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
+	var increment int32
+	defer func() { p.suspendCallCount.Add(-increment) }()
 	return p.runLifecycleOperation(ctx, func(now clock.Time, handleResult lifecycle.ResultHandler) *lifecycle.Operation {
+		increment = 1
+		if p.suspendCallCount.Add(increment) > 1 && p.lifecycle.IsSuspendedWith(*parsed) {
+			handleResult(nil) // An earlier call has its result, and has yet to return.
+			return nil
+		}
 		return p.lifecycle.Suspend(now, *parsed, getDeadline(ctx, now), handleResult)
 	})
 }

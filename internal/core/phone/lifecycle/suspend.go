@@ -42,6 +42,11 @@ func (l *Lifecycle) Suspend(now clock.Time, subscription push.Subscription, dead
 	return l.startSubscriber(now, operation, subscription)
 }
 
+// IsSuspendedWith reports whether a Suspend has succeeded, and another one with subscription would have nothing to send.
+func (l *Lifecycle) IsSuspendedWith(subscription push.Subscription) bool {
+	return l.state == StateSuspended && l.core.IsSuspendedWith(subscription)
+}
+
 func (l *Lifecycle) startSubscriber(now clock.Time, operation *Operation, subscription push.Subscription) *Operation {
 	operation.subscription, operation.followsRefusal = subscription, l.saved.IsSubscriptionRefused
 	if l.canWake() {
@@ -220,7 +225,7 @@ func (l *Lifecycle) handleSuspended(now clock.Time, event *phone.Event) {
 	})
 }
 
-// handleSuspensionSaved wakes the phone if the write has failed, or if an operation has started during it.
+// handleSuspensionSaved wakes the phone if the write has failed, or if an operation that has started during it has something to send.
 func (l *Lifecycle) handleSuspensionSaved(now clock.Time, err error) {
 	if err != nil {
 		l.finishOperations(now, fmt.Errorf("save the suspension: %w", err), kindSuspend)
@@ -228,7 +233,7 @@ func (l *Lifecycle) handleSuspensionSaved(now clock.Time, err error) {
 		return
 	}
 	for _, operation := range l.listOperations(kindSubscribe, kindSuspend) {
-		if operation.phase == phaseSubmitted {
+		if operation.phase == phaseSubmitted || l.core.IsSuspendedWith(operation.subscription) {
 			l.finishOperation(now, operation, nil)
 		}
 	}
