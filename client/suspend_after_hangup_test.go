@@ -31,7 +31,9 @@ func TestSuspendSucceedsWithinItsContextAfterAHangupWithoutAReceipt(t *testing.T
 	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
 	defer cancel()
 	require.NoError(t, f.callee.Suspend(ctx, subscription))
-	require.NoError(t, outgoing.SendMessage([]byte("probe")))
+	if err := outgoing.SendMessage([]byte("probe")); err != nil {
+		require.ErrorIs(t, err, client.ErrCallEnded) // A caller that suspects a loss has sent its own probe.
+	}
 	localphonetest.Receive(t, outgoing.Done())
 	require.Equal(t, client.ReasonGone, outgoing.GetEndReason())
 }
