@@ -14,15 +14,21 @@ func isRefused(call *replay.Call) bool {
 	return call.Has(replay.Outcome) && call.Outcome == history.Busy && call.Reason != history.ReasonCalleeBusy && !call.Has(replay.Ringback)
 }
 
-// listConnectedCalls returns the connected calls of each identity that is a callee in dues.
-func (c *Checker) listConnectedCalls(dues []dueReport) map[history.Identity][]*replay.Call {
+func hasConnected(call *replay.Call) bool {
+	return call.Has(replay.Outcome) && call.Outcome == history.Connected
+}
+
+// listQueryableCalls returns, for each identity that is a callee in dues, the calls whose peer may query it. A callee queries from its
+// answer on, which a history does not record. Each call that has rung therefore counts for its caller.
+func (c *Checker) listQueryableCalls(dues []dueReport) map[history.Identity][]*replay.Call {
 	calls := make(map[history.Identity][]*replay.Call)
 	for _, due := range dues {
 		calls[due.callee] = nil
 	}
 	for call := range c.state.IterateCalls() {
-		for _, party := range call.Phones {
-			if _, isListed := calls[party.Identity]; isListed && call.Has(replay.Outcome) && call.Outcome == history.Connected {
+		for side, party := range call.Phones {
+			mayBeAnswered := history.Side(side) == history.Caller && call.Has(replay.Start) && call.Has(replay.Ring) && !call.Has(replay.Reject)
+			if _, isListed := calls[party.Identity]; isListed && (hasConnected(call) || mayBeAnswered) {
 				calls[party.Identity] = append(calls[party.Identity], call)
 			}
 		}
@@ -30,11 +36,11 @@ func (c *Checker) listConnectedCalls(dues []dueReport) map[history.Identity][]*r
 	return calls
 }
 
-// mayBePushOfQuery reports whether push may have been requested by the peer in one of connectedCalls. That peer must still be in its call,
+// mayBePushOfQuery reports whether push may have been requested by the peer in one of queryableCalls. That peer must still be in its call,
 // must have started to query, and must have reached the home of the pushed phone since.
-func (c *Checker) mayBePushOfQuery(push *history.Event, connectedCalls []*replay.Call) bool {
+func (c *Checker) mayBePushOfQuery(push *history.Event, queryableCalls []*replay.Call) bool {
 	acceptTime := push.Time - push.Delay
-	return slices.ContainsFunc(connectedCalls, func(call *replay.Call) bool {
+	return slices.ContainsFunc(queryableCalls, func(call *replay.Call) bool {
 		side, peerSide := history.Caller, history.Callee
 		if call.Callee == push.Identity {
 			side, peerSide = peerSide, side
@@ -48,12 +54,15 @@ func (c *Checker) mayBePushOfQuery(push *history.Event, connectedCalls []*replay
 // getFirstQueryTime returns when the phone at side of call had been silent for timing.SilenceTimeout, or replay.Never. Its process must
 // have died, or a cut must separate the parties at acceptTime or have just ended.
 func (c *Checker) getFirstQueryTime(call *replay.Call, side history.Side, acceptTime time.Duration) time.Duration {
-	queryTime := replay.Never
+	queryTime, earliestSilenceTime := replay.Never, call.Times[replay.Ring]
+	if hasConnected(call) {
+		earliestSilenceTime = call.Times[replay.Outcome]
+	}
 	if deathTime := c.getDeathTime(call, side); deathTime != replay.Never {
-		queryTime = deathTime + timing.SilenceTimeout
+		queryTime = max(deathTime, earliestSilenceTime) + timing.SilenceTimeout
 	}
 	for _, cut := range c.state.Cuts {
-		silenceTime := max(cut.StartTime, call.Times[replay.Outcome]) + timing.SilenceTimeout
+		silenceTime := max(cut.StartTime, earliestSilenceTime) + timing.SilenceTimeout
 		if silenceTime <= cut.EndTime && cut.EndTime >= acceptTime-timing.SilentProbeInterval && c.state.CrossesBorder(call, cut.Region, acceptTime) {
 			queryTime = min(queryTime, silenceTime)
 		}

@@ -276,7 +276,7 @@ func (c *Checker) finishReports() {
 			shownCalls[call.Callee] = append(shownCalls[call.Callee], call)
 		}
 	}
-	isJudged, connectedCalls := make(map[*replay.Call]bool), c.listConnectedCalls(unsettled)
+	isJudged, queryableCalls := make(map[*replay.Call]bool), c.listQueryableCalls(unsettled)
 	for _, due := range unsettled {
 		call, evidence := c.listAttempts(&due)[0], []history.Event{}
 		if due.evidence.Kind == history.KindPush {
@@ -285,7 +285,7 @@ func (c *Checker) finishReports() {
 				continue
 			}
 			mayHaveReachedLeader := slices.ContainsFunc(c.listAttempts(&due), func(attempt *replay.Call) bool { return !isRefused(attempt) })
-			if !mayHaveReachedLeader && c.mayBePushOfQuery(&due.evidence, connectedCalls[due.callee]) {
+			if !mayHaveReachedLeader && c.mayBePushOfQuery(&due.evidence, queryableCalls[due.callee]) {
 				continue
 			}
 			evidence = append(evidence, due.evidence)
