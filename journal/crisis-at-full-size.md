@@ -40,8 +40,8 @@ The four simulators do not explain all misses. In a sample of 80,000 misses, 36%
 
 There were 5,120 in 5.5 million attempts: 711 `lost-call`, 3 `ringback-without-ring`, 23 `missing-end` and 4,383 `lost-hangup`. None was a second ring or a ring at a displaced device. All but three have a phone of the four simulators that fell behind.
 
-- Two attempts in the storm ended as `busy/overload` after 1.4 and 1.8 s, had a push about 0.5 s later, and were never reported. Both callers had restarted before.
-- One callee got an answer's confirmation and the hang-up together, 73 s after that hang-up. The call began about 5 s before the cut.
+- Two attempts in the storm ended as `busy/overload` after 1.4 and 1.8 s, had a push about 0.5 s later, and were never reported. Those pushes [fit the queries of an earlier call](bugs/query-push-is-judged-lost-call.md), which the checker did not expect.
+- One callee got an answer's confirmation and the hang-up together, 73 s after that hang-up. The call began about 5 s before the cut. That phone had probably [fallen back to another region](bugs/fallback-region-outlasts-a-cut.md).
 
 ## What a next run needs
 

@@ -132,7 +132,7 @@ func (v *portalConnections) endOutage() {
 }
 
 // reportOutage emits EventUnreachable if no attachment works. After timing.IsolationTimeout it also probes
-// a random other region. An isolated portal does not reply, and no reply reaches a phone without coverage.
+// another region. An isolated portal does not reply, and no reply reaches a phone without coverage.
 func (v *portalConnections) reportOutage(now clock.Time) {
 	if v.getWorking() != 0 {
 		return
@@ -147,8 +147,18 @@ func (v *portalConnections) reportOutage(now clock.Time) {
 	isExcluded := func(region topology.Region) bool { return region.ID == v.region || len(region.Portals) == 0 }
 	if regions := slices.DeleteFunc(slices.Clone(v.phone.directory.Regions), isExcluded); len(regions) > 0 {
 		region := &regions[config.Random.IntN(len(regions))]
+		if index := slices.IndexFunc(regions, v.isHomeProbeDue); index >= 0 {
+			region = &regions[index]
+		}
 		v.sendOutageProbes(region.ID, region.Portals, 1)
 	}
+}
+
+// isHomeProbeDue reports whether region is that of the phone's home, and gets the next probe of an outage in which no portal answers. A
+// phone that has fallen back to another region reaches no other during a cut, so every second probe goes there.
+func (v *portalConnections) isHomeProbeDue(region topology.Region) bool {
+	home := v.phone.GetHome()
+	return home.IsRegional() && region.ID == home.GetRegion() && region.ID != v.outage.probeRegion && v.getAnswering() == 0
 }
 
 // sendOutageProbes probes up to count of portals, in place of any earlier probes.

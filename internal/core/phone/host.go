@@ -57,8 +57,8 @@ type HostConfig struct {
 	// ObserveLayer, if set, receives each layer of the frames that a phone receives, and of those that it
 	// sends in calls, for the audit to search routers for. data is valid only during the call.
 	ObserveLayer func(data []byte)
-	// DriverSelectsRegion leaves the reaction to EventUnreachable to the driver. Otherwise a phone moves to a
-	// random other region after timing.IsolationTimeout.
+	// DriverSelectsRegion leaves the reaction to EventUnreachable to the driver. Otherwise a phone moves to
+	// another region after timing.IsolationTimeout.
 	DriverSelectsRegion bool
 	// IsSearchRefused, if set, reports whether the portals have answered that driver's latest search only with refusals.
 	IsSearchRefused func() bool
