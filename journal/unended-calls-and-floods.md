@@ -1,6 +1,6 @@
-# Why a late return, a flood of records and a revoked caller stay open
+# Why a late return and a flood of records stay open
 
-This entry lists the designs for three [open bugs](../docs/known-issues.md#open-bugs). None was built.
+This entry lists the designs for two [open bugs](../docs/known-issues.md#open-bugs), and those that were rejected for a third. None was built.
 
 ## A killed party returns after more than 15 minutes
 
@@ -27,7 +27,7 @@ The caller's group would have to count for as long as a record lasts.
 
 ## A revoked member's attempt rings a later wake
 
-Only the caller's group knows who calls, and the callee's leader keeps an attempt live for up to 9.5 s after a transmission.
+Only the caller's group knows who calls, and the callee's leader keeps an attempt live for up to 9.5 s after a transmission. [The fix](bugs/revoked-caller-rings-a-later-wake.md) shortens that time after a revocation.
 
 | Design | Verdict |
 | --- | --- |

@@ -8,6 +8,9 @@ import (
 
 // SetRevocations replaces the revocation list, which applies in addition to the view's revocations and the group's committed ones.
 func (l *Lighthouse) SetRevocations(list revocation.List, version uint64) {
+	if version != l.revocationVersion {
+		l.calls.HandleRevocation()
+	}
 	l.revocations, l.revocationVersion = list, version
 	l.replica.SetRevocations(list, version)
 	l.updateRevokedMembers()
@@ -24,6 +27,7 @@ func (l *Lighthouse) updateRevokedMembers() {
 	for _, hash := range newest {
 		if !l.revokedMembers[hash] {
 			l.replica.NotifyRevoked(hash[:])
+			l.calls.HandleRevocation()
 		}
 	}
 	if isListSufficient || l.revokedMembers == nil {

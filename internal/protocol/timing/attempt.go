@@ -17,6 +17,8 @@ const (
 	ProvisionalRetention = CoreLifetime + RetainedTimeStep
 	// AttemptRecoveryTime is how long a new leader waits for the callers of pending records to transmit again.
 	AttemptRecoveryTime = 10 * time.Second
+	// RevocationSpreadTime is how long after a lighthouse has learned of a revocation other groups may still forward that member's invites.
+	RevocationSpreadTime = 30 * time.Second
 	// UncommittedLifetime is how long after an attempt's start a member tries to have its record committed.
 	UncommittedLifetime = 5 * time.Minute
 	// UncommittedReferralAge is the age up to which such a record follows its slot to another group. That group still has the call ID

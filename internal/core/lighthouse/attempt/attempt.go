@@ -46,6 +46,8 @@ type Attempt[State any] struct {
 	StartTime clock.Time
 	// ExpiryTime is the latest deadline of a message that permits a ring. Only a link that had started by ConfirmationTime may carry it.
 	ExpiryTime, ConfirmationTime clock.Time
+	// ArrivalTime is that of the latest transmission that is not provisional.
+	ArrivalTime clock.Time
 	// IsLowPriority is that of the first transmission.
 	IsLowPriority, IsCancelled bool
 	// IsProvisional is set while every transmission has been provisional. The attempt is not live then.
@@ -123,7 +125,7 @@ func (a *Attempt[State]) recordTimes(now clock.Time, transmission *Transmission)
 	if a.IsProvisional {
 		a.IsProvisional, a.StartTime = false, math.MinInt64 // No deadline has bounded the delay of those transmissions.
 	}
-	a.erasureTime = max(a.erasureTime, timer.RoundDown(spineTime.Add(timing.AttemptRetention)))
+	a.ArrivalTime, a.erasureTime = timer.RoundDown(now), max(a.erasureTime, timer.RoundDown(spineTime.Add(timing.AttemptRetention)))
 
 	// The caller has sent the frame at most FrameLifetime, or else MaxFrameLifetime, before its deadline.
 	const extension = timing.MaxFrameLifetime - timing.FrameLifetime

@@ -14,13 +14,22 @@ func (l *Leader) HandleClaim(now clock.Time, claim *Request) {
 	record, tracked := l.lookupRecord(&claim.Identity, claim.CallID), l.findAttempt(&claim.Identity, claim.CallID)
 	recordResponse(tracked)
 	if isUndecided(&record) {
-		if !tracked.IsLive(now) {
+		if !l.isLive(now, &record, tracked) {
 			l.Metrics.CountDrop("attempt_not_live")
 			return
 		}
 		l.proposeChange(now, &claim.Identity, &record, inbox.Change{Operation: inbox.Claim, Record: inbox.Record{Nonce: claim.Nonce}, Tenure: claim.Tenure})
 	}
 	l.answerOrWait(now, claim)
+}
+
+// HandleRevocation must follow each new revocation of a member of any group.
+func (l *Leader) HandleRevocation() { l.revocationEndTime = clock.Never }
+
+// isLive is attempt.Attempt.IsLive for the attempt of record. After a revocation, an undecided one also needs a transmission within the
+// interval of a waiting caller. Only the caller's group knows who calls, and it forwards nothing more for a revoked member.
+func (l *Leader) isLive(now clock.Time, record *inbox.Record, tracked *trackedAttempt) bool {
+	return tracked.IsLive(now) && (now >= l.revocationEndTime || !isUndecided(record) || now.Sub(tracked.ArrivalTime) < timing.MaxRefreshInterval)
 }
 
 // answerClaim forwards the claim's RINGING only together with a grant that lets the phone ring.

@@ -36,7 +36,7 @@ func (l *Leader) getVisibility(now clock.Time, id *identity.ID, record *inbox.Re
 	switch {
 	case !mayRingAt(record, nonce):
 		return visibilityReported
-	case tracked.IsLive(now) || l.isDeliveredToAwakePhone(id, tracked):
+	case l.isLive(now, record, tracked) || l.isDeliveredToAwakePhone(id, tracked):
 		return visibilityHidden
 	case !isUndecided(record) && hasExpired(now, tracked) && !tracked.IsCancelled:
 		if binding, _ := l.Replica.Lookup(id); mayBeListening(&binding) {

@@ -52,6 +52,8 @@ type Leader struct {
 	// nil while this member does not serve, and has clock.Never for the slots of other groups.
 	recoveryEndTimes []clock.Time
 	moveProgress     registry.MoveProgress
+	// revocationEndTime ends the period that follows HandleRevocation. It is clock.Never until the next RunTimers.
+	revocationEndTime clock.Time
 }
 
 type trackedAttempt = attempt.Attempt[attemptState]
@@ -90,6 +92,7 @@ func NewLeader(config Config) *Leader {
 
 // RunTimers must precede registry.Replica.Advance, which sends the changes that it proposes.
 func (l *Leader) RunTimers(now clock.Time) {
+	l.revocationEndTime = min(l.revocationEndTime, now.Add(timing.RevocationSpreadTime))
 	l.attempts.Advance(now, l.wakeCallee, l.handleErasure)
 }
 

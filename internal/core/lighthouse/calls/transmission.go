@@ -235,7 +235,7 @@ func (l *Leader) HandleRegistration(now clock.Time, id *identity.ID) {
 		return
 	}
 	for tracked := range l.attempts.IterateRecent(getPrefix(id)) {
-		if record := l.lookupRecord(id, tracked.CallID); tracked.IsLive(now) && record.State <= signaling.RecordClaimed {
+		if record := l.lookupRecord(id, tracked.CallID); l.isLive(now, &record, tracked) && record.State <= signaling.RecordClaimed {
 			l.deliverOnce(now, id, &binding, &record, tracked)
 		}
 		l.releaseQuery(now, id, &binding, tracked)

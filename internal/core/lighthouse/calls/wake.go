@@ -152,7 +152,7 @@ func (l *Leader) claimForWake(now clock.Time, request *registry.Request, next *r
 	for tracked := range l.attempts.IterateRecent(getPrefix(id)) {
 		record := l.lookupRecord(id, tracked.CallID)
 		claim := inbox.Change{Operation: inbox.Claim, Record: inbox.Record{Nonce: request.ClaimNonce}, Tenure: next.Tenure}
-		if tracked.IsLive(now) && isUndecided(&record) && l.proposeChange(now, id, &record, claim) {
+		if l.isLive(now, &record, tracked) && isUndecided(&record) && l.proposeChange(now, id, &record, claim) {
 			recordResponse(tracked)
 		}
 	}
