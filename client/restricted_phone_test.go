@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,27 +13,28 @@ import (
 func TestRestrictedPhoneWaitsForAFileThatListsItsRegion(t *testing.T) {
 	for _, retiresKey := range []bool{false, true} {
 		profile, network := copyFixture(t), newRevokingAuthority(t)
-		listSearchedPortals := func() []topology.RouterID {
+		listSearchedPortals := func(searchDelay time.Duration) []topology.RouterID {
 			running, err := Start(profile, Options{Region: "fr"})
 			require.NoError(t, err)
 			require.NoError(t, running.Close())
-			running.searchDelay = 0
+			running.searchDelay = searchDelay
 			query, err := running.buildQuery()
 			require.NoError(t, err)
 			return listPortalIDs(query.Regions)
 		}
 		network.directory.Regions = append(network.directory.Regions, topology.Region{ID: 2, Name: "fr", Portals: []topology.PortalEntry{{ID: 3, PublicKey: [32]byte{3}}}})
 		network.installRegionalBootstrap(profile, 1)
-		require.Equal(t, []topology.RouterID{1}, listSearchedPortals(), "the first login may use any region")
+		require.Equal(t, []topology.RouterID{1}, listSearchedPortals(0), "the first login may use any region")
 
 		network.storeDirectory(profile)
 		network.addKey(retiresKey)
 		network.directory.Version, network.directory.Revocations = 2, topology.Revocations{OldestVersion: 2}
 		network.installRegionalBootstrap(profile, 1)
-		require.Empty(t, listSearchedPortals(), "retiresKey is %t", retiresKey)
+		require.Empty(t, listSearchedPortals(0), "retiresKey is %t", retiresKey)
 
 		network.installRegionalBootstrap(profile, 1, 3)
-		require.Equal(t, []topology.RouterID{3}, listSearchedPortals())
+		require.Equal(t, []topology.RouterID{3}, listSearchedPortals(0))
+		require.Equal(t, []topology.RouterID{3}, listSearchedPortals(timing.SearchBackoff), "a failed search must add no region")
 	}
 }
 

@@ -78,7 +78,7 @@ func (p *Phone) buildQuery() (transport.Query, error) {
 			// A bootstrap file lists only some regions. Any of them can supply the directory.
 		case p.lacksRegionPortals(): // The phone waits for a file that lists the region.
 			query.Regions = nil
-		case p.searchDelay > 0 && p.store.isBootstrapAhead(region):
+		case p.searchDelay > 0 && p.store.isBootstrapAhead(region) && !p.store.hasEndedPortals():
 			isChosen := func(listed topology.Region) bool { return listed.ID == region.ID }
 			query.Regions = append(slices.DeleteFunc(p.store.listBootstrapRegions(), isChosen), *region)
 		default:
