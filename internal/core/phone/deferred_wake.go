@@ -63,18 +63,33 @@ func (g *registration) refuseUnsentAttempts(now clock.Time) {
 	}
 }
 
-// expediteWake lets a wake or roam that waits out a refusal continue at now, because its priority has risen.
+// expediteWake lets a wake or roam that waits out a refusal continue at now, because its priority has risen. It also shortens a
+// wake's backoff after a loss, which could outlast the attempt. A response that is only slow still has the time to arrive.
 func (g *registration) expediteWake(now clock.Time) {
 	v := &g.phone.visit
 	for index := range v.attachments {
-		if a := &v.attachments[index]; g.binding.attachments == 0 && (a.isCookiePending || g.login.isDeferred && !a.isEstablished && a.initiator == nil) {
+		switch a := &v.attachments[index]; {
+		case g.binding.attachments != 0:
+		case a.isCookiePending || g.login.isDeferred && !a.isEstablished && a.initiator == nil:
 			a.timer = now
+		case a.initiator != nil && g.isWaking() && !a.isRefused() && !v.estimate.isThin():
+			a.timer = min(a.timer, max(now, a.sendTime.Add(max(timing.MaxRoundTrip, v.estimate.getRepairTimeout()))))
 		}
 	}
-	if g.request != nil && (g.request.isRefused || g.request.isDelayed) {
-		g.request.timer = now
+	switch r := g.request; {
+	case r == nil:
+	case r.isRefused || r.isDelayed:
+		r.timer = now
+	case g.mayHaveWaitingCaller(now) && !r.isPaused && r.timer != clock.Never:
+		r.timer = min(r.timer, now.Add(max(timing.MaxRefreshInterval, v.estimate.getPathTimeout())))
 	}
 	g.login.isDeferred = false
+}
+
+// mayHaveWaitingCaller reports whether the request of a wake is uncommitted, and the attempt of the latest push may still be live.
+func (g *registration) mayHaveWaitingCaller(now clock.Time) bool {
+	h := g.pushState
+	return g.isWaking() && !g.request.isCommitted && h != nil && h.resumeTime != 0 && now.Sub(h.resumeTime) < timing.MaxFrameLifetime
 }
 
 // IsWakeDeferred reports whether the routers have refused the call for which the phone is waking.

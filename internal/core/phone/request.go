@@ -263,7 +263,7 @@ func (g *registration) startRequestTransmission(now clock.Time, usable attachmen
 	if isRoam && g.phone.hasConnectedPeer() {
 		r.timer = min(r.timer, now.Add(max(timing.InCallRetryAfter, g.phone.visit.estimate.getPathTimeout())))
 	}
-	if slices.ContainsFunc(g.phone.calls.entries, (*call).isHeld) {
+	if slices.ContainsFunc(g.phone.calls.entries, (*call).isHeld) || g.mayHaveWaitingCaller(now) {
 		r.timer = min(r.timer, now.Add(max(timing.MaxRefreshInterval, g.phone.visit.estimate.getPathTimeout()))) // The attempt's own would be no later.
 	}
 	if isRoam && g.state == StateLoggingIn {
