@@ -39,9 +39,33 @@ Of those 6,400 calls, 519 took over 2 s before and 523 afterward, nearly all wit
 - **Postponing a handshake for any packet of an abandoned one** also did so after a lost response. At 15% loss, the slowest wake then took 6 s instead of 3.9 s.
 - **No copies on an unmeasured link with a round trip over 2 s** left the first wake at 10 kbit/s at 17 to 22 s, before wakes returned to their first portals.
 
+## Late responses
+
+[A second fix](bugs/late-response-leaves-handshakes.md) changed how a wake treats a late handshake response. Each cell has the mean time to the ring of six first wakes in virtual time, and in how many a portal had
+another attachment than the two in use 10 s after the call.
+
+| Portals, round trip, rate | Before | After |
+| --- | --- | --- |
+| 6, 140 ms, 10 kbit/s | 28.2 s, 1 | 1.2 s, 0 |
+| 6, 30 ms, 10 kbit/s | 1.1 s, 6 | 1.1 s, 0 |
+| 3, 140 ms, 10 kbit/s | 15.8 s, 0 | 4.1 s, 0 |
+| 3, 300 ms, 10 kbit/s | 15.1 s, 3 | 13.9 s, 0 |
+| 3, 30 ms, 16 kbit/s | 2.7 s, 6 | 2.5 s, 0 |
+| All 24 cells of 10 to 16 kbit/s | 47 of 144 | 0 of 144 |
+
+A further 96 wakes at 10 kbit/s had one such attachment. Frames still followed the call by over 10 s in 91 of those 144 wakes, and had in 90. These attempts were measured and not kept:
+
+- **No copies after a late response, a thin policy in each retry, and abandons before the commit,** together, removed most late frames with six portals. A radio that starts in 1.3 s also causes a late response.
+  With three portals and 5% loss, 17 of 150 of its calls were then late instead of 2. Two copies in place of none changed nothing.
+- **Returning to the first portals without correcting the round trip** kept a radio's delay in the timeouts. A wake with a dead portal then took over 10 s for its second attachment in 13 of 120 runs, and does in one.
+- **A claim without RINGING on a link under 9 kbit/s** made the ringback true. At 6 kbit/s, it had preceded the ring by over 10 s in 6 of 12 calls, and then did in none. The caller's further invites delayed the ring from 13 s to 20 s, though.
+  The claim's size would also show that link to a lighthouse, and a link that is not measured yet would keep the bug.
+- **Measuring a full packet again once a keepalive takes 70 ms longer than that did** made a call ring in time on a link that had become thin, with 12 of 12 seeds.
+  The phone compares that sample with the shortest round trip of its visit. By that rule, a fast link with a passing queue or a sleeping radio would count as thin until the next roam, and such links are far more common.
+
 ## What remains
 
-At 10 kbit/s, a wake cannot return to its first handshakes if it has switched twice before their responses arrive, or has repeated them at the same portals. Those portals then fill the link with frames that it cannot open.
+At 10 kbit/s, a wake cannot return to its first handshakes if it has repeated them at the same portals, which then erase the first attachments. It would have to receive by one session while it waits for the next.
 A phone also does not measure a full packet again once it has found its link fast.
 
 After a long gap, a phone without a push can only poll. A prompt ring needs a packet every second for as long as coverage is missing. That would keep the radio on, and a phone could not tell that silence

@@ -51,3 +51,17 @@ An independent tester of the fix (a model) showed three leaks on unchanged proce
 
 Each could be patched, but one member can start a round at will, with as many WebSockets as a portal takes. A seized lighthouse that keeps running then learns who uses that portal.
 That trades a leak for availability, so the flood is an open bug again. A next design must let a portal bound one member's entries without any message to a lighthouse, for example by anonymous tokens that a member gets in limited number and spends once.
+
+## A portal cannot make room alone
+
+These options ask no other router. Each was analysed, and none was built.
+
+| Option | Why it fails |
+| --- | --- |
+| An attachment expires without a new registration. | Its age shows when it arrived, and so dates a wake. An idle phone's refresh draws no reply, so the portal would evict every idle phone. |
+| The portal clears all marks at once in each epoch. | That needs no age, but a flood renews a mark like an honest phone, by the member pass or by any reply. Without the pass, a cut would evict the phones of other homes. |
+| A full portal evicts a random attachment. | It stores nothing, and always has room. A flood of 10,000 handshakes a second then evicts each honest phone about every 100 s, which breaks P5. |
+| A full portal evicts duplicates of one address and port. | Sixteen IPv4 addresses, or one IPv6 network, have a port for each entry. |
+| Each attachment costs a proof of work in each lease. | A handset pays more for it than a server, and a full table needs only 6,400 leases a second. |
+
+A portal may hold nothing that tells members apart, so one member with many attachments looks like many members with one each. Any rule of its own that evicts the first also evicts the second.

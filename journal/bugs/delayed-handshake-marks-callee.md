@@ -8,6 +8,6 @@
   The phone saves its record at the first lease of an attachment that the record does not name.
 - **Cost.** One packet of 10 bytes for each abandoned handshake, which a portal of 8bd45e4d counts as malformed. A wake writes its profile once or twice more if it sends a lease before its commit, as on a slow link.
   If that wake then ends without a commit, the next one starts a new tenure.
-- **What remains.** The packet is sent once, so its loss leaves the handshake to its lease. A suspension on a fast link still saves no predecessor, because every profile would then show its recent wakes.
+- **What remains.** The packet was sent once, and a suspension on a fast link saved no predecessor. [A later fix](lost-packets-leave-attachments.md) covers both.
 - **Tests.** `TestHandshakeThatASlowRadioDelaysExpiresWithinTheTraceOfItsCall`, `TestHandshakeWhoseResponseIsLostOnASlowLinkExpiresWithinTheTraceOfItsCall`, `TestAbandonNeedsThePreimageTheAddressAndAShortLease`,
   `TestRoamSendsNoAbandonToThePreviousPortals`, `TestWakeAfterAKillBeforeTheCommitLeavesOnlyItsOwnAttachments`.

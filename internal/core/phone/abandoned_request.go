@@ -19,12 +19,17 @@ type abandonedRequest struct {
 	attachments [2]attachment
 	// successorID is the ID of the request that has replaced it.
 	successorID uint64
+	// isAmbiguous is set from the second switch of portals on, after which a conflict does not show which request has committed.
+	isAmbiguous bool
 }
 
-// copyAbandonedRequest must precede the closing of both handshakes. It returns nil after the first switch of portals, because a
-// conflict would not show which request has committed.
+// copyAbandonedRequest must precede the closing of both handshakes. After the first switch of portals it returns the same request again,
+// whose responses are the first to cross a slow link.
 func (v *portalConnections) copyAbandonedRequest() *abandonedRequest {
 	g := &v.phone.registration
+	if kept := v.findAbandonedRequest(); kept != nil && g.request != nil && g.request.id == kept.successorID {
+		return &abandonedRequest{request: kept.request, attachments: kept.attachments, isAmbiguous: true}
+	}
 	if g.pushState == nil || g.request == nil || g.request.route.reserved != bothAttachments || g.login.portalSwitchCount > 0 {
 		return nil
 	}
@@ -88,7 +93,7 @@ func (v *portalConnections) handleLateResponse(now clock.Time, packet *access.Pa
 		v.closeAttachment(index)
 		a := &v.attachments[index]
 		*a = abandoned.attachments[index]
-		a.timer = now.Add(now.Sub(a.sendTime))
+		a.timer = now.Add(estimatePacketGap(now.Sub(a.sendTime)))
 		v.trackAttachment(ids[index], true)
 	}
 	g.request, g.requestTimer = &abandoned.request, clock.Never
@@ -105,7 +110,7 @@ func (v *portalConnections) restoreAbandonedRequest(now clock.Time, reply *signa
 	// An attachment with a lease would outlast a lost detach.
 	hasLease := slices.ContainsFunc(v.attachments[:], func(a attachment) bool { return a.isEstablished && a.proofState != proofUnsent })
 	isCommitted := reply.RequestID == abandoned.successorID && reply.Status == signaling.StatusConflict && reply.Incarnation == g.incarnation
-	if !isCommitted || !g.needsFirstPacket() || hasLease {
+	if !isCommitted || abandoned.isAmbiguous || !g.needsFirstPacket() || hasLease {
 		return false
 	}
 	// If the abandoned portals stay silent, the next request must meet no conflict, and go to portals that answer.

@@ -52,7 +52,7 @@ type portalConnections struct {
 }
 
 func (v *portalConnections) getNextTimer() clock.Time {
-	next := min(v.keepaliveTimer, v.mappingTimer, v.mapping.timer, v.getWatchTimer(), v.getSearchTimer(), v.getProofTimer(), v.getPredecessorTimer())
+	next := min(v.keepaliveTimer, v.mappingTimer, v.mapping.timer, v.getWatchTimer(), v.getSearchTimer(), v.getProofTimer(), v.getPredecessorTimer(), v.getAbandonTimer())
 	for index := range v.attachments {
 		a := &v.attachments[index]
 		next = min(next, a.timer, a.retireTimer, a.getRepairTimer(), v.getRedirectTimer(index))
@@ -190,7 +190,7 @@ func (v *portalConnections) closeAttachment(index int) {
 	}
 	a.sender.Clear(&v.phone.host.pool)
 	v.reportedLost &^= 1 << index
-	v.unreachableSpines[index] = 0
+	v.unreachableSpines[index], v.schedule.leaseStates[index] = 0, leaseShort
 	if index == 0 {
 		v.mapping.restartTest(clock.Never)
 	}
@@ -223,6 +223,7 @@ func (v *portalConnections) advance(now clock.Time) {
 	v.advanceKeepalives(now)
 	v.advanceProofs(now)
 	v.advancePredecessors(now)
+	v.repeatAbandons(now)
 	v.advanceWatch(now)
 	v.advanceSearch(now)
 	for index := range v.attachments {
@@ -286,6 +287,7 @@ func (p *Phone) HandlePacket(now clock.Time, source []byte) {
 		p.handleDeparturePacket(&packet)
 		return
 	}
+	p.visit.recordLateResponse(&packet)
 	p.visit.handleLateResponse(now, &packet)
 	p.visit.postponeHandshakeTimeouts(now, &packet)
 	if packet.AnswersProbe() {

@@ -37,6 +37,11 @@ func (v *portalConnections) sendDetaches() {
 			v.sendDetach(index)
 		}
 	}
+	for _, abandoned := range v.getAbandonedHandshakes() {
+		if abandoned.abandonCount < maxAbandonCount {
+			v.sendAbandon(abandoned.portal, abandoned.idPreimage)
+		}
+	}
 }
 
 // advanceDeparture sends the detaches. It completes the suspension unless they are the first on a link that needs their confirmation.

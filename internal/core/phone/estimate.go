@@ -43,7 +43,9 @@ type pathEstimate struct {
 	overlapped attachmentSet
 	// followsEarlyRequest is set until the first periodic keepalives of a wake whose request was in an initiation.
 	followsEarlyRequest bool
-	recent              recentSamples
+	// hasLateResponse is set once a handshake has been answered after its timeout, until a keepalive shows that the delay has passed.
+	hasLateResponse bool
+	recent          recentSamples
 }
 
 // GetRoundTrip returns the smoothed round trip to the portals, or zero before the first sample.
@@ -77,6 +79,15 @@ func (e *pathEstimate) addRoundTrip(sample time.Duration) (hasRisen bool) {
 func (v *portalConnections) measureRoundTrip(now clock.Time, sample time.Duration) {
 	if v.estimate.addRoundTrip(sample) {
 		v.expediteKeepalives(now.Add(timing.RoundTripRetestDelay))
+	}
+}
+
+// correctLateSample restarts the estimate from sample if that shows that a late handshake response has measured a passing delay, such as the
+// start of a radio. A queue can only lengthen sample. The long timeouts would otherwise delay the replacement of a failed portal by seconds.
+func (e *pathEstimate) correctLateSample(sample time.Duration) {
+	if e.hasLateResponse && e.fullSizeRoundTrip == 0 && sample <= timing.SlowRoundTrip/5 && 5*sample < e.roundTrip {
+		e.hasLateResponse, e.variation = false, 0
+		e.addRoundTrip(sample)
 	}
 }
 
@@ -157,6 +168,11 @@ func (e *pathEstimate) mayBeThin() bool { return e.roundTrip > timing.SlowRoundT
 // isThin reports whether a full packet occupies the link for long, or may do so and has not been measured.
 func (e *pathEstimate) isThin() bool {
 	return e.fullSizeRoundTrip == 0 && e.mayBeThin() || e.isMeasuredThin()
+}
+
+// isPresumedThin reports whether a late handshake response is all that the phone knows about a link that may be thin.
+func (e *pathEstimate) isPresumedThin() bool {
+	return e.hasLateResponse && e.fullSizeRoundTrip == 0 && e.mayBeThin()
 }
 
 func (e *pathEstimate) isMeasuredThin() bool {

@@ -83,7 +83,11 @@ func (v *portalConnections) getQueueDrainTime(a *attachment) clock.Time {
 	if !v.estimate.isThin() {
 		return 0
 	}
-	return min(v.getReceiveTime().Add(v.estimate.fullSizeRoundTrip), a.requestTime.Add(timing.MaxFrameLifetime))
+	gap := v.estimate.fullSizeRoundTrip
+	if v.estimate.isPresumedThin() {
+		gap = maxPacketGap
+	}
+	return min(v.getReceiveTime().Add(gap), a.requestTime.Add(timing.MaxFrameLifetime))
 }
 
 // shouldKeepSilentPortal reports whether a new handshake would gain nothing. An overloaded portal drops
@@ -117,11 +121,15 @@ func (v *portalConnections) handleKeepaliveReply(now clock.Time, index int, repl
 	if reply.HasMoved && v.mapping.index > 0 && v.attachments[0].isEstablished {
 		v.restartMappingSearch(now)
 	}
+	v.estimate.correctLateSample(now.Sub(sendTime))
 	if a.isRefreshDue {
 		v.measureExchange(now, index, now.Sub(sendTime), reply.Echo == a.echo)
 		a.confirmProof(proofRequested)
 	}
 	a.confirmProof(proofSent)
+	if v.schedule.leaseStates[index] == leaseShortening {
+		v.schedule.leaseStates[index] = leaseShort
+	}
 	if wasFullSize := a.isFullSizeDue && reply.Echo == a.echo; !wasFullSize && v.needsPass(index) {
 		v.phone.registration.pushState.passAttachments |= 1 << index
 	}
@@ -138,7 +146,11 @@ func (v *portalConnections) measureExchange(now clock.Time, index int, roundTrip
 	}
 	switch {
 	case a.isFullSizeDue && isFirst:
+		wasThin := e.isMeasuredThin()
 		e.addFullSizeRoundTrip(roundTrip, mayHaveQueued)
+		if !wasThin && e.isMeasuredThin() && v.phone.GetState() == StateRegistered {
+			v.phone.emitRecord() // The wake after a kill would otherwise time out by the round trip of a small packet.
+		}
 	case a.isFullSizeDue:
 	case mayHaveQueued:
 		e.recent.addRoundTrip(min(roundTrip, e.recent.getRoundTrip()))

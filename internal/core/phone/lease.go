@@ -21,7 +21,20 @@ type keepaliveSchedule struct {
 	owedLeases attachmentSet
 	// firstLeased holds the attachment that got its first lease while the other had none.
 	firstLeased attachmentSet
+	leaseStates [2]leaseState
 }
+
+// leaseState is what the phone knows about how long a portal would keep an attachment whose detach is lost.
+type leaseState uint8
+
+const (
+	// leaseShort means that the portal has the initial lease or a withdrawn one.
+	leaseShort leaseState = iota
+	// leaseLong means that the portal may have a lease of up to timing.MaxLeaseDuration.
+	leaseLong
+	// leaseShortening is leaseLong, during a keepalive exchange that has carried only withdrawn leases.
+	leaseShortening
+)
 
 func (s *keepaliveSchedule) getInterval() time.Duration {
 	return time.Duration(s.intervalSeconds) * time.Second
@@ -29,7 +42,7 @@ func (s *keepaliveSchedule) getInterval() time.Duration {
 
 // addLease puts a lease into a request to an attachment that is unproven or is owed one, so that it needs no keepalive for that.
 func (v *portalConnections) addLease(now clock.Time, index int, request *access.Request) {
-	if v.attachments[index].proofState == proofUnsent && v.findAbandonedRequest() != nil {
+	if kept := v.findAbandonedRequest(); v.attachments[index].proofState == proofUnsent && kept != nil && !kept.isAmbiguous {
 		return // restoreAbandonedRequest may yet abandon this attachment.
 	}
 	if v.attachments[index].proofState != proofConfirmed || v.schedule.owedLeases.contains(index) {
@@ -45,7 +58,7 @@ func (v *portalConnections) renewLease(now clock.Time, index int, request *acces
 		request.Lease.Seconds = uint8(v.getWithdrawnLeaseDuration() / time.Second)
 		return
 	}
-	request.Lease.Seconds = v.drawLease(now)
+	request.Lease.Seconds, v.schedule.leaseStates[index] = v.drawLease(now), leaseLong
 	if a.proofState == proofUnsent {
 		a.proofState = proofSent
 		v.phone.recordPredecessor(a)

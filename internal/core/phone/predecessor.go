@@ -9,7 +9,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-// A *predecessor* is an attachment that an earlier process has left without a confirmed detach or a withdrawn lease. Beside a new attachment with the same IP
+// A *predecessor* is an attachment that an earlier process has left without a confirmation of its detach or of a withdrawn lease. Beside a new attachment with the same IP
 // address it would show the wake, so the phone ends it. The phone names it only to a portal that lists it at that address, and so links no two addresses.
 
 const (
@@ -96,9 +96,10 @@ func (p *Phone) adoptClosedAttachments(now clock.Time) {
 // listPredecessors returns those of the next process. isFinal is the argument of encodeRecord.
 func (p *Phone) listPredecessors(isFinal bool) (secrets []access.DeliverySecret) {
 	for index := range p.visit.attachments {
-		// A suspension on a fast link has withdrawn the leases.
-		if secret := p.visit.attachments[index].deliverySecret; secret != (access.DeliverySecret{}) && (!isFinal || p.visit.getDetachCopyCount() > 1) {
-			secrets = append(secrets, secret)
+		a := &p.visit.attachments[index]
+		mayRemain := !isFinal || p.visit.getDetachCopyCount() > 1 || p.visit.schedule.leaseStates[index] != leaseShort && !p.visit.usesWebSocket()
+		if mayRemain && a.deliverySecret != (access.DeliverySecret{}) {
+			secrets = append(secrets, a.deliverySecret)
 		}
 	}
 	if earlier := p.findPredecessors(); earlier != nil {

@@ -136,8 +136,25 @@ func (v *portalConnections) withdrawProofs(now clock.Time, viaIndex int) {
 		}
 		hasLease := a.proofState != proofUnsent
 		a.proofState = proofWithdrawn
-		if hasLease && index != viaIndex {
+		switch {
+		case !hasLease || index == viaIndex:
+		case v.schedule.leaseStates[index] == leaseLong && a.unansweredCount == 0 && v.needsWithdrawalConfirmation():
+			v.schedule.leaseStates[index] = leaseShortening
+			v.startExchange(now, index) // Its reply precedes that of the suspension, which takes the longer path.
+		default:
 			v.sendEmpty(now, index, access.RepairPolicy{})
 		}
+	}
+}
+
+// needsWithdrawalConfirmation reports whether nothing else would show that an attachment has ended. A slow link confirms the detach itself.
+func (v *portalConnections) needsWithdrawalConfirmation() bool {
+	return v.getDetachCopyCount() == 1 && !v.usesWebSocket()
+}
+
+// confirmWithdrawal follows a reply to the suspension of h. After a retransmission, the phone cannot tell which portal has forwarded that.
+func (v *portalConnections) confirmWithdrawal(h *pushState) {
+	if index := h.attachmentIndex; h.transmissionCount == 1 && v.attachments[index].proofState == proofWithdrawn {
+		v.schedule.leaseStates[index] = leaseShort
 	}
 }

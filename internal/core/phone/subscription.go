@@ -48,7 +48,7 @@ type pushState struct {
 	passAttachments attachmentSet
 	// abandonedRequest lasts from a wake's first switch of portals to the next reply.
 	abandonedRequest *abandonedRequest
-	// abandonedHandshakes holds those of the visit that the phone has yet to end.
+	// abandonedHandshakes holds those of the visit that a portal may still have.
 	abandonedHandshakes []abandonedHandshake
 	// fallbackPortals holds the portals that restoreAbandonedRequest has left, until the next handshake response or switch of portals.
 	fallbackPortals [2]topology.RouterID

@@ -110,6 +110,7 @@ func (g *registration) handleSuspensionReply(now clock.Time, reply *signaling.De
 		return
 	}
 	p, h := g.phone, g.pushState
+	p.visit.confirmWithdrawal(h)
 	if !g.isReadyToSuspend() {
 		h.timer = now // The suspension is sent again as soon as the phone is ready, as after the acknowledgment of a report.
 		return

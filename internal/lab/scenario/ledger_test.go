@@ -144,7 +144,7 @@ func TestLedgerOfACallBetweenSleepingPhones(t *testing.T) {
 	}
 	packetCount, _ := packets.logMeans(t, "access packets", callCount)
 	frameCount, byteCount := frames.logMeans(t, "uplink frames", callCount)
-	assert.Less(t, packetCount, 45.5)
+	assert.Less(t, packetCount, 47.5)
 	assert.Less(t, frameCount, 22.0)
 	assert.Less(t, byteCount, 6300.0)
 }

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -25,15 +26,15 @@ func TestWakeAfterAKillBeforeTheCommitLeavesOnlyItsOwnAttachments(t *testing.T) 
 
 func TestWakeAfterALostSuspensionLeavesOnlyItsOwnAttachments(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "attachments and registered ones", func(t *testing.T) {
+	for index := range 2 {
 		network, p := startTwoPortalPhone(t, 60*time.Millisecond)
-		loss := network.Drop(simnet.From(p), simnet.To(p.GetPortals()[0]))
+		loss := network.Drop(simnet.From(p), simnet.To(p.GetPortals()[index]))
 		suspendPhone(t, network, p)
 		loss.Remove()
 		p.Wake()
 		network.Run(2 * traceLifetime)
 		requireOnlyUsedAttachments(t, network, p)
-	})
+	}
 }
 
 func isAbandon(message *simnet.Message) bool {
@@ -42,14 +43,17 @@ func isAbandon(message *simnet.Message) bool {
 }
 
 // requireNoTraceOfADelayedHandshake wakes a callee whose radio starts 3 s after the end of the call.
-func requireNoTraceOfADelayedHandshake(t *testing.T, isAbandonLost bool) {
+// The abandons are lost for lossDuration from the first one on.
+func requireNoTraceOfADelayedHandshake(t *testing.T, lossDuration time.Duration) {
 	t.Helper()
 	network, alice, bob := startSixPortalPair(t, 600*time.Millisecond, 0)
 	suspendPhone(t, network, bob)
 	network.Run(traceLifetime)
-	if isAbandonLost {
-		network.Drop(isAbandon)
-	}
+	var firstTime time.Duration
+	network.Drop(isAbandon, func(*simnet.Message) bool {
+		firstTime = cmp.Or(firstTime, network.GetTime())
+		return network.GetTime()-firstTime < lossDuration
+	})
 	radio, call := network.Hold(simnet.From(bob)), alice.Call(bob)
 	network.WaitUntil(radio.HasMatched)
 	require.NoError(t, call.Cancel())
@@ -60,12 +64,17 @@ func requireNoTraceOfADelayedHandshake(t *testing.T, isAbandonLost bool) {
 
 func TestHandshakeThatASlowRadioDelaysExpiresWithinTheTraceOfItsCall(t *testing.T) {
 	t.Parallel()
-	requireNoTraceOfADelayedHandshake(t, false)
+	requireNoTraceOfADelayedHandshake(t, 0)
 }
 
 func TestDelayedHandshakeExpiresInTimeIfItsAbandonIsLost(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "attachments and registered ones", func(t *testing.T) { requireNoTraceOfADelayedHandshake(t, true) })
+	requireNoTraceOfADelayedHandshake(t, 1500*time.Millisecond)
+}
+
+func TestDelayedHandshakeExpiresInTimeIfAllItsAbandonsAreLost(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "attachments and registered ones", func(t *testing.T) { requireNoTraceOfADelayedHandshake(t, time.Hour) })
 }
 
 func TestHandshakeWhoseResponseIsLostOnASlowLinkExpiresWithinTheTraceOfItsCall(t *testing.T) {

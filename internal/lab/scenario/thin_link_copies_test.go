@@ -68,18 +68,36 @@ func TestFirstWakeOnAThinLinkRingsPromptlyWithThreePortals(t *testing.T) {
 
 func TestFirstWakeOnAThinLinkLeavesNoAttachmentWithThreePortals(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "attachments and registered ones", func(t *testing.T) {
+	for _, bitRate := range []float64{16_000, 12_000} {
 		network, alice, bob := startPair(t)
-		requirePromptFirstWake(t, network, alice, bob, 16_000)
+		requirePromptFirstWake(t, network, alice, bob, bitRate)
 		requireOnlyUsedAttachments(t, network, bob)
-	})
+	}
 }
 
 func TestFirstWakeAtTenKilobitsRingsPromptlyAfterAFastLink(t *testing.T) {
 	t.Parallel()
+	network, alice, bob := startSixPortalPair(t, 60*time.Millisecond, 0)
+	requirePromptFirstWake(t, network, alice, bob, 10_000)
+	requireOnlyUsedAttachments(t, network, bob)
+}
+
+func TestFirstWakeAtTenKilobitsRingsPromptlyWithThreePortals(t *testing.T) {
+	t.Parallel()
 	knownissue.ExpectFailure(t, "the call is late", func(t *testing.T) {
-		network, alice, bob := startSixPortalPair(t, 60*time.Millisecond, 0)
+		network, alice, bob := startPair(t)
 		requirePromptFirstWake(t, network, alice, bob, 10_000)
+	})
+}
+
+func TestFirstWakeOnAThinLinkCausesNoLateFrame(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "a frame marks the callee", func(t *testing.T) {
+		network, alice, bob := startPair(t)
+		requirePromptFirstWake(t, network, alice, bob, 12_000)
+		frames := network.Copy(simnet.To(bob), simnet.IsSignaling)
+		network.Run(2 * traceLifetime)
+		require.False(t, frames.HasMatched(), "a frame marks the callee more than %s after the call", traceLifetime)
 	})
 }
 
@@ -112,7 +130,10 @@ func TestCalledPhoneAtSixKilobitsSuspendsInTime(t *testing.T) {
 		network.RunUntil(call.HasRung, 10*time.Second)
 		require.NoError(t, call.Cancel())
 		require.True(t, network.RunUntil(bob.IsRegistered, deadline-network.GetTime()), "the suspension is late")
-		require.NoError(t, bob.StartSuspension())
+		for bob.StartSuspension() != nil { // The cancellation has not arrived yet.
+			require.Less(t, network.GetTime(), deadline, "the suspension is late")
+			network.Run(100 * time.Millisecond)
+		}
 		require.True(t, network.RunUntil(bob.IsSuspended, deadline-network.GetTime()), "the suspension is late")
 	})
 }
@@ -126,5 +147,19 @@ func TestLongAnswerConnectsPromptlyOnALinkThatHasBecomeThin(t *testing.T) {
 		network.WaitUntil(call.HasRung)
 		require.NoError(t, call.Answer())
 		require.True(t, network.RunUntil(call.IsConnected, 15*time.Second), "the answer is late")
+	})
+}
+
+// The leader forwards RINGING at the claim's commit, and the grant expires behind the copies of the invite.
+func TestRingbackOfACalleeAtFiveKilobitsIsFollowedByItsRing(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the ringback has no ring", func(t *testing.T) {
+		network, alice, bob := startSixPortalPair(t, 300*time.Millisecond, 0)
+		bob.BitRate = 5000
+		bob.Roam(bob.GetPortals()[0].GetLocation())
+		network.Run(time.Minute)
+		call := alice.Call(bob)
+		network.WaitUntil(call.HasRingback)
+		require.True(t, network.RunUntil(call.HasRung, 10*time.Second), "the ringback has no ring")
 	})
 }
