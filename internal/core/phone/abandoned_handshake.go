@@ -54,7 +54,7 @@ func (v *portalConnections) postponeHandshakeTimeouts(now clock.Time, packet *ac
 	if h == nil {
 		return
 	}
-	h.abandonedHandshakes = slices.DeleteFunc(h.abandonedHandshakes, func(abandoned abandonedHandshake) bool { return abandoned.isExpired(now) })
+	h.abandonedHandshakes = slices.DeleteFunc(h.abandonedHandshakes, func(abandoned abandonedHandshake) bool { return abandoned.hasLeaseEnded(now) })
 	gap := v.getQueuedPacketGap(now, packet)
 	for index := range v.attachments {
 		if a := &v.attachments[index]; gap > 0 && a.initiator != nil && !a.isRefused() {
@@ -94,7 +94,7 @@ func (v *portalConnections) getQueuedPacketGap(now clock.Time, packet *access.Pa
 // twice the size of an initiation.
 func estimatePacketGap(roundTrip time.Duration) time.Duration { return min(2*roundTrip, maxPacketGap) }
 
-func (h *abandonedHandshake) isExpired(now clock.Time) bool {
+func (h *abandonedHandshake) hasLeaseEnded(now clock.Time) bool {
 	return now.Sub(h.sendTime) >= timing.InitialLeaseDuration+timing.MaxRoundTrip
 }
 
