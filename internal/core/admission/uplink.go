@@ -111,6 +111,9 @@ func (g *UplinkGate) hasStandingQueue() bool {
 	return 2*standingCount > usedCount
 }
 
+// HasBacklog reports whether frames wait for the links, which limit their rate only after an overflow of their own.
+func (g *UplinkGate) HasBacklog() bool { return g.getBacklog() > timing.UplinkAdmissionTarget }
+
 // Admit decides on request by the uplink's delays.
 func (g *UplinkGate) Admit(now clock.Time, request Request) (wire.Refusal, bool) {
 	request.BackgroundShare = max(cmp.Or(request.BackgroundShare, defaultBackgroundShare)*g.getLoginUrgency(now), minLoginShare)
@@ -137,7 +140,7 @@ func (g *UplinkGate) getLoginUrgency(now clock.Time) float64 {
 
 func (g *UplinkGate) admitByQueue(now clock.Time, request Request) bool {
 	g.baseline.update(now)
-	areCallsAdmitted := g.baseline.refusalTime == 0 && g.getBacklog() <= timing.UplinkAdmissionTarget
+	areCallsAdmitted := g.baseline.refusalTime == 0 && !g.HasBacklog()
 	maxDelay := max(maxLoginQueueDelay, jitterDelayFactor*g.GetJitter())
 	delay := g.foreignQueue.subtract(now, g.GetQueueDelay(), maxDelay, areCallsAdmitted)
 	// The calls of the baseline make no room, so a larger share would only overflow the queue.

@@ -219,6 +219,7 @@ func (l *Lighthouse) sendForward(now clock.Time, forward *signaling.Forward, gro
 		l.Metrics.CountDrop("no_lighthouse")
 		return
 	}
+	route.IsRetransmission = forward.Flags.Has(wire.FlagRetransmission) && forward.Kind != signaling.KindRefusal // A receipt ends the repetitions.
 	route.IsAdmitted, route.IsDeferrable = forward.Kind == signaling.KindInviteRefresh, forward.Flags.IsDeferrable(forward.Kind.GetClass())
 	l.Network.Forward(route, forward.Kind.GetClass(), deadline, forward.Append(l.buffers.output[:0]))
 }

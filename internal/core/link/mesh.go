@@ -144,6 +144,9 @@ func (m *Mesh) Connect(id topology.RouterID, established *Session) bool {
 	}
 	p.recovery, p.bootID = newRecovery(), established.PeerBootID
 	p.retainsFrames = mayLoseAcknowledgedFrames(m.self, p.router)
+	if m.endsOutage(p) {
+		p.remainingRefreshCount = outageRefreshCount
+	}
 	m.sendProbe(p)
 	return true
 }

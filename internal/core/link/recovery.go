@@ -38,6 +38,7 @@ type recovery struct {
 
 	roundTrip  roundTripEstimator
 	congestion congestionController
+	outageState
 	lossMeter
 	sizeProber
 }
@@ -193,6 +194,10 @@ func (r *recovery) shouldDuplicateRepairs() bool {
 // refreshEstimates ages the estimates. Those of a link without frames since the last call start again.
 func (r *recovery) refreshEstimates(nextNumber packetNumber) {
 	if r.hasSentFrames {
+		if r.followsOutage() && (r.congestion.isCongested() || r.congestion.isOverloaded()) {
+			// The queue is that of the waiting messages. Taken for a longer route, it would be hidden from everything that drains it.
+			r.roundTrip.unsettledCount = 0
+		}
 		r.roundTrip.raiseBase(r.congestion.isCongested(), r.congestion.isOverloaded())
 		r.reorderingWindow -= r.reorderingWindow / 4
 		r.timeoutMargin -= r.timeoutMargin / 4
@@ -201,6 +206,7 @@ func (r *recovery) refreshEstimates(nextNumber packetNumber) {
 		r.congestion = newCongestionController(nextNumber, r.congestion.inFlightBytes)
 	}
 	r.hasSentFrames = false
+	r.refreshOutage()
 	r.startLossPeriod()
 	r.isSizeProbeDue = r.isSizeProbeDue || r.isTooNarrow()
 }

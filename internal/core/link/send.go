@@ -33,6 +33,8 @@ func (m *Mesh) sendFrame(route *node.Route, class wire.Class, deadline clock.Tim
 		reason = "link_oversized"
 	case p.outbound[selectQueue(class, route.IsAdmitted)].length+len(payload)/fragmentSize >= classLimits[class].outboundLength:
 		reason = classLimits[class].fullReason
+	case route.IsRetransmission && !p.admitRetransmission(m.now):
+		reason = "link_retransmission"
 	default:
 		p.enqueueFrame(&m.pool, m.now, class, route, min(deadline, m.now.Add(timing.MaxFrameLifetime)), payload, fragmentSize)
 		m.markChanged(p)

@@ -160,6 +160,7 @@ func (r *Relay) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up) {
 		r.keyring.SealForGeneration(up.RelayGeneration, r.buffers.handle[:], handle.KindRelay, up.Route)
 	}
 	up.Flags, up.Route = up.Flags.With(wire.FlagLoginBacklog, r.regionBacklog.IsActive(now)), r.buffers.handle[:]
+	route.IsRetransmission = up.Flags.Has(wire.FlagRetransmission)
 	route.IsAdmitted, route.IsDeferrable = admission.ContinuesCall(frame.Class, up.Priority, len(up.Payload)), up.Flags.IsDeferrable(frame.Class)
 	r.Network.Forward(route, frame.Class, frame.Deadline, up.Append(r.buffers.output[:0], topology.Relay))
 }

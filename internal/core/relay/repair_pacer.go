@@ -34,7 +34,7 @@ type repairPacer struct {
 	// minDelay is the lowest queue delay since intervalStart.
 	intervalStart clock.Time
 	minDelay      time.Duration
-	// drainTime is the end of the latest interval without a queue.
+	// drainTime is the end of the latest interval without a queue, or the time of the latest backlog. That shows an overflow, which is no standing queue.
 	drainTime  clock.Time
 	retryQueue admission.RetryQueue
 }
@@ -77,6 +77,9 @@ func (r *Relay) admitAfterRepair(now clock.Time, spineGroup topology.GroupID, re
 		return wire.Refusal{}, true
 	}
 	gate := r.uplinkGates[spineGroup]
+	if r.repairPacer.rate != 0 && gate.HasBacklog() {
+		r.repairPacer.drainTime = now
+	}
 	return r.repairPacer.admit(now, gate.GetQueueDelay(), gate.GetJitter())
 }
 
