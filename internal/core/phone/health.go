@@ -60,6 +60,8 @@ func (v *portalConnections) applyPortalStatus(now clock.Time, index int, portalS
 		}
 		if wasAwaitingRepair {
 			g.resumeAfterRepair(now)
+		} else {
+			v.probeDirectory(now) // The core may have retired the keys for which this member seals its invites across the border.
 		}
 	case wasIsolated && !other.isIsolated && other.isolationTime == a.isolationTime: // The other portal has told of the same repair.
 	case wasIsolated || wasGroupUnreachable && !portalStatus.UnreachableSpines.Contains(group):
