@@ -47,3 +47,8 @@ There were 5,120 in 5.5 million attempts: 711 `lost-call`, 3 `ringback-without-r
 
 The simulators are the weak point, because one slow machine spoils every call of its phones. Measure each machine's steal during the setup, and replace the worst before the load starts, or use more and smaller shards.
 The wait for the last calls has no bound while it makes progress, and cost 5 minutes of all machines.
+
+## The next questions
+
+1. Does the ninth recover from its cut within 20 s if links drop retransmissions after an outage? Only that workload has shown the overflow on real processes, and it needs about 200 CPUs.
+2. Does the full size finish without a violation on the final code, if the simulators run on the machines with the least steal?
