@@ -175,6 +175,7 @@ Every developer, tester and reviewer that an entry mentions is a language model.
 - [Reading lists from spreadsheets](lists.md)
 - [Revocations have a commit point](revocation-rows.md)
 - [When a phone may use an older directory](older-directories.md)
+- [An application's Storage cannot order two processes](storage-without-a-second-lock.md)
 
 ## Verification
 
@@ -243,6 +244,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A cancelled attempt had the result `connected`](bugs/cancelled-attempt-reports-connected.md)
 - [A batch of trickled candidates passed whole](bugs/candidate-batch.md)
 - [`authority check` accepted two kinds of unusable topology](bugs/check-accepted-unusable-topologies.md)
+- [The checker excused a superseded end that no device could have caused](bugs/checker-excuses-end-without-holder.md)
 - [The checker took the push of an ended attempt as proof of another](bugs/checker-misattributes-push.md)
 - [The times of a lighthouse's files dated a missed call](bugs/checkpoint-dates-change.md)
 - [A clock error of minutes stopped all registrations of a region or lighthouse group](bugs/clock-gate-stops-registrations.md)
@@ -270,6 +272,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [An awake phone lost its push subscription with its group's data (partly open)](bugs/data-loss-drops-subscription.md)
 - [A hotline never skipped an operator whose softphone had crashed](bugs/dead-softphone-is-not-skipped.md)
 - [A call that had rung woke the phone 100 s later](bugs/decided-call-causes-final-push.md)
+- [The default bootstrap file locked out a restricted phone](bugs/default-file-locked-out-restricted-phones.md)
 - [A `VerdictDefer` during a claim rang the call or ended it](bugs/deferral-during-claim.md)
 - [A waiting caller that was deferred and then ignored caused a second push](bugs/deferred-caller-pushes-twice.md)
 - [A displaced device reported a call that its successor had acknowledged](bugs/deferred-report-outlasts-takeover.md)
@@ -295,6 +298,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [Each election restarted the fence of a move](bugs/elections-restart-move-fence.md)
 - [Frequent elections stopped all sweeps](bugs/elections-stop-sweeps.md)
 - [`MistBindingsLost` did not fire for a group that had once moved slots](bugs/empty-disk-mutes-binding-alert.md)
+- [An empty group releases its slots to a group that never ran (open)](bugs/empty-group-releases-slots-unasked.md)
 - [A lighthouse with an empty disk installed a revocation list that the others had refused](bugs/empty-lighthouse-accepts-refused-list.md)
 - [encrypt beside another command replaced the contacts with zeros](bugs/encrypt-zeroes-concurrent-record.md)
 - [The end of a call was sent once, or refused as a new call](bugs/end-had-one-chance.md)
@@ -317,6 +321,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [The outage of one push service stopped the pushes of all others](bugs/failed-service-stops-all-pushes.md)
 - [Only the log showed that a spine could not save its takeovers](bugs/failed-snapshot-was-only-logged.md)
 - [The retries for one failing push service filled the gateways](bugs/failing-service-fills-gateways.md)
+- [A simulated phone that had fallen back to another region stayed away throughout a cut](bugs/fallback-region-outlasts-a-cut.md)
 - [One spine without a path to the lighthouses made `submit` of a list fail](bugs/faulty-spine-blocked-a-confirmation.md)
 - [A ringing phone waited 7 s for a new TURN credential](bugs/fence-delays-turn-credential.md)
 - [A bootstrap file did not keep a phone from a revoked portal](bugs/file-did-not-exclude-a-revoked-portal.md)
@@ -354,6 +359,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [Hang-ups waited behind the wakes of new callers](bugs/hangup-waits-behind-wakes.md)
 - [A caller got `busy` while its callee rang](bugs/held-busy-follows-a-claim.md)
 - [A held invite kept its leftover lifetime, so the call was lost and `Suspend` blocked](bugs/held-invite-keeps-leftover-lifetime.md)
+- [A regional lighthouse holds the directory key of the whole network (open)](bugs/home-holds-the-directory-key.md)
 - [A hotline's block did not hold](bugs/hotline-block-does-not-hold.md)
 - [A block ended the waits of all withheld callers](bugs/hotline-block-expels-withheld-callers.md)
 - [A callback that was requested at the caller's turn waited two minutes](bugs/hotline-callback-at-turn-waits.md)
@@ -422,6 +428,8 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [Two fixes marked a callee more than 10 s after its call](bugs/late-frames-mark-callee.md)
 - [A call that met no leader was reported in the minute before it](bugs/late-record-predates-its-call.md)
 - [Refusals came late when the load stepped past the capacity](bugs/late-refusals.md)
+- [A first wake on a thin link kept abandoning handshakes after its call](bugs/late-response-leaves-handshakes.md)
+- [A Suspend that started just before another returned woke the phone](bugs/late-suspend-wakes-phone.md)
 - [A later fragment used up an attempt's only push](bugs/later-fragment-uses-up-push.md)
 - [A leader that received nothing kept its role for 3 s](bugs/leader-without-input.md)
 - [A group with a member of 569f4cb sent a final push after a verdict](bugs/legacy-member-causes-final-push.md)
@@ -455,14 +463,17 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [The rule `lost-call` took the push of a query for that of an attempt across a cut](bugs/lost-call-across-a-cut.md)
 - [The rule `lost-call` excused real losses and reported false ones](bugs/lost-call-rule.md)
 - [One lost detach showed a callee for up to 17 s](bugs/lost-detach-marks-slow-callee.md)
+- [One lost abandon, or two lost packets of a suspension, left an attachment that showed the callee](bugs/lost-packets-leave-attachments.md)
 - [The file of a lost publication locked its holder out](bugs/lost-publication-locked-its-holder-out.md)
 - [A failed portal and one lost response made a wake register twice](bugs/lost-response-registers-twice.md)
+- [The backoff of a lost wake outlasted the attempt that had caused it](bugs/lost-wake-outlasts-an-attempt.md)
 - [A link in a saved mail's headers or in a forwarded mail was not found](bugs/mail-headers-and-forwards.md)
 - [The manual lacked the steps of four repairs](bugs/manual-lacked-steps-for-regional-members.md)
 - [With 1,000 portals, the portals refused no invite](bugs/many-portals-did-not-limit.md)
 - [A softphone that used STUN had no media](bugs/mapped-softphone-has-no-media.md)
 - [A NAT mapping probe linked two addresses of a phone](bugs/mapping-probe-links-addresses.md)
 - [One member fills a portal and a region's redirects for good](bugs/member-fills-portal.md)
+- [Members at home missed a rotation during a cut](bugs/members-missed-a-rotation-in-a-cut.md)
 - [A missed call was shown after its caller was blocked](bugs/missed-call-outlasts-block.md)
 - [A call that had been reported as missed rang three minutes later](bugs/missed-call-rings-later.md)
 - [A lighthouse that had missed a verdict sent another push](bugs/missed-verdict-causes-push.md)
@@ -532,6 +543,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [Adding the issuer again revived its revoked key](bugs/readded-issuer-revives-key.md)
 - [Adding push gateways or TURN servers again revived their secret](bugs/readded-service-revives-secret.md)
 - [All members were ready while a demotion still held](bugs/ready-during-a-demotion.md)
+- [A region that was rebuilt during a cut refused updates](bugs/rebuilt-region-refused-updates.md)
 - [An end was lost if it went by identity while its recipient's binding was lost](bugs/receipt-by-identity-loses-end.md)
 - [A lighthouse confirmed a hang-up that it could not deliver](bugs/receipt-without-a-spine.md)
 - [A pushed call got no record after a partition of its leader](bugs/record-lost-after-partition.md)
@@ -551,6 +563,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A device that returned from a long outage missed its takeover](bugs/redirect-after-outage-hides-takeover.md)
 - [A group could not open the refreshes of a referred phone](bugs/refresh-after-referral.md)
 - [A phone kept a binding whose handle had a wrong epoch](bugs/refresh-keeps-unusable-handle.md)
+- [A caller got declined while its callee's other device rang](bugs/refusal-after-another-ring.md)
 - [A caller forgot an attempt that was refused after a roam](bugs/refusal-after-roam-forgets-attempt.md)
 - [A caller whose age report was refused got `timed_out`, not `busy`](bugs/refused-age-report-gives-timeout.md)
 - [The callee of a refused attempt waited without end](bugs/refused-attempt-strands-callee.md)
@@ -590,11 +603,13 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [Retiring a signer erased the missed calls of a phone's own contacts](bugs/retired-signer-erases-missed-calls.md)
 - [A slow leader handed over to members whose disks could not complete the handover](bugs/retransmission-hides-slow-disk.md)
 - [Retransmissions marked a phone at its portal](bugs/retransmissions-mark-phone.md)
+- [Retransmissions sustained the overflow after a repair](bugs/retransmissions-sustained-an-overflow.md)
 - [Slots that waited for their return kept other slots unserved](bugs/returning-slots-block-export.md)
 - [A reverted update discarded the candidate of a later ICE restart](bugs/reverted-update-discards-candidate.md)
 - [A revocation reached neither an idle phone nor the peer of its call](bugs/revocation-is-not-reported.md)
 - [A group with eight keys could not lose a router](bugs/revocation-refused-at-eight-keys.md)
 - [A long revocation list delayed the notice to a revoked phone](bugs/revocation-scan-reads-list.md)
+- [A revoked member's waiting attempt rang a later wake](bugs/revoked-caller-rings-a-later-wake.md)
 - [A revoked gateway reported its callee as unavailable](bugs/revoked-gateway-blames-callee.md)
 - [A callee kept ringing after its caller had got busy](bugs/ring-outlasts-busy.md)
 - [A ring outlasted the gateway or the calling softphone](bugs/ring-outlasts-gateway.md)

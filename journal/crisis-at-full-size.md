@@ -52,3 +52,11 @@ The wait for the last calls has no bound while it makes progress, and cost 5 min
 
 1. Does the ninth recover from its cut within 20 s if links drop retransmissions after an outage? Only that workload has shown the overflow on real processes, and it needs about 200 CPUs.
 2. Does the full size finish without a violation on the final code, if the simulators run on the machines with the least steal?
+
+### The ninth, with the dropped retransmissions
+
+c8cb5c0f ran once with a tenth of its routers starved, for 38 core-hours. It is not valid: three simulators started up to 0.5% of a phase's arrivals late, and most roles had 3 to 14% of steal.
+
+- Calls across the border were back at 99% after 17 s, and stayed there when the pacing of logins ended. After the repair, 542 attempts were refused for overload.
+- The country's worst window before the cut was 98.82%. The others had 99.76% in the storm, and the home 99.899% during the cut.
+- The slowest login took 123 s, and waited through the cut. There was no violation.
