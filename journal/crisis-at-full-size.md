@@ -43,6 +43,8 @@ There were 5,120 in 5.5 million attempts: 711 `lost-call`, 3 `ringback-without-r
 - Two attempts in the storm ended as `busy/overload` after 1.4 and 1.8 s, had a push about 0.5 s later, and were never reported. Those pushes [fit the queries of an earlier call](bugs/query-push-is-judged-lost-call.md), which the checker did not expect.
 - One callee got an answer's confirmation and the hang-up together, 73 s after that hang-up. The call began about 5 s before the cut. That phone had probably [fallen back to another region](bugs/fallback-region-outlasts-a-cut.md).
 
+Both explanations are only inferred from the times in the history. The events of the two attempts' peers were not kept, and a history does not name a phone's portals. A real lost call or another cause of the late hang-up is not excluded.
+
 ## What a next run needs
 
 The simulators are the weak point, because one slow machine spoils every call of its phones. Measure each machine's steal during the setup, and replace the worst before the load starts, or use more and smaller shards.
