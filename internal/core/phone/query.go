@@ -132,11 +132,13 @@ func (t *callTable) handleQuery(now clock.Time, via path, delivery *signaling.De
 	switch {
 	case slices.ContainsFunc(t.entries, func(c *call) bool { return c.getDeliveredPrefix(c.id.GetPrefix()) == prefix }):
 		t.dispatchRecord(now, via, delivery, &probe)
-	case p.outbox.contains(func(e *outgoingEnd) bool { return e.hasDeliveredPrefix(prefix) && (e.kind != 0 || e.isTransmitting()) }):
+	case p.outbox.contains(func(e *outgoingEnd) bool { return e.hasDeliveredPrefix(prefix) && e.kind != 0 }):
 		p.resumeEndForPeer(now, prefix, delivery) // GONE would overtake an end that has the true reason.
 	case isCertified && p.registration.acceptsInvites(delivery.Tenure) && t.maySendGone() &&
 		!p.screenCaller(opened.caller).isSilent() && t.claimRejection(now):
-		t.respondToInvite(now, query.id, &incomingInvite{assembly: assembly{via: via}, delivery: *delivery, opened: &opened}, record{kind: recordGone})
+		if !p.resumeRestoredEnd(now, prefix, delivery) {
+			t.respondToInvite(now, query.id, &incomingInvite{assembly: assembly{via: via}, delivery: *delivery, opened: &opened}, record{kind: recordGone})
+		}
 	}
 }
 

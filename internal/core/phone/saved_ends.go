@@ -82,4 +82,17 @@ func (p *Phone) RestoreEnds(encoded []byte) error {
 	return nil
 }
 
+// resumeRestoredEnd sends the restored end of the call with prefix to the handle of a screened query, and reports whether there is one.
+// Its saved addresses may have lost their keys. A CANCEL needs the peer's identity, so recordGone replaces it.
+func (p *Phone) resumeRestoredEnd(now clock.Time, prefix signaling.CallPrefix, query *signaling.Delivery) bool {
+	for _, e := range p.outbox.entries {
+		if e.hasDeliveredPrefix(prefix) && query.HasFrom() && !signaling.IsCancelBody(e.body) {
+			e.peerHandle, e.isAddressedByIdentity = query.From, false
+			e.restart(now)
+			return true
+		}
+	}
+	return false
+}
+
 func (p *Phone) getMaxOutboxCount() int { return maxOutboxCount + int(p.config.MaxCalls) }
