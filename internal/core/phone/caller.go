@@ -68,7 +68,7 @@ type outgoingInvite struct {
 
 	// dialTime is when the application made the attempt. startTime omits the wake.
 	dialTime clock.Time
-	// isHeld is set until the phone has a binding.
+	// isHeld is set until the phone has a binding whose tenure it keeps.
 	isHeld bool
 	// isConfirming is set from the commit of a wake with a provisional invite until the attempt's first receipt. isResendDue
 	// is set while the callee's leader waits for the whole invite meanwhile.
@@ -126,7 +126,7 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 	invite := &outgoingInvite{
 		id: inviteID, secret: secret, dialTime: now, startTime: now, deadline: now.Add(attempt.Timeout), latestStartTime: clock.Never, yieldTime: clock.Never, isAdmittedWithWake: isAdmitted,
 	}
-	invite.peerRoute, invite.isHeld, invite.hidesSender = route, p.registration.binding.attachments == 0, attempt.WithholdCallerID
+	invite.peerRoute, invite.isHeld, invite.hidesSender = route, p.registration.holdsAttempts(), attempt.WithholdCallerID
 	// The callee may already distrust the signer of the registered certificate. The reload changes a copy, so that
 	// SetCertificate still registers the new one.
 	caller := p.config
@@ -340,14 +340,14 @@ func (c *call) checkReceipts(now clock.Time) {
 }
 
 // checkAccess extends the receipt timeout unless the phone's access works. A silence of the portals is an outage only if it follows a
-// transmission, and without a binding an attempt has none.
+// transmission, and an attempt has none while it is held or lacks a binding.
 func (c *call) checkAccess(now clock.Time) {
 	if c.state != stateInviting {
 		return
 	}
 	p, unansweredTime := c.phone, c.invite.unansweredTime
 	isWorking := p.visit.getWorking() != 0
-	if p.registration.binding.attachments != 0 {
+	if p.registration.binding.attachments != 0 && !c.isHeld() {
 		isSilent := p.visit.getReceiveTime() < unansweredTime && now.Sub(unansweredTime) > timing.AccessSilenceTimeout+p.visit.estimate.roundTrip
 		isWorking = p.IsCallable() && !isSilent
 	}

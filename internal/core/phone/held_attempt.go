@@ -9,7 +9,10 @@ import (
 // An attempt that starts during a wake is held until the wake's commit. It occupies the phone from the user's action on, and ends
 // as unavailable if the phone's own group is down. See journal/dial-during-a-wake.md.
 
-// isHeld reports whether the call is an attempt that waits for the phone's first binding.
+// holdsAttempts reports whether the phone has no binding, or one whose renewal would end a new attempt.
+func (g *registration) holdsAttempts() bool { return g.binding.attachments == 0 || g.renewsTenure }
+
+// isHeld reports whether the call is an attempt that waits for the first binding of a tenure.
 func (c *call) isHeld() bool { return c.state == stateInviting && c.invite.isHeld }
 
 // releaseHeldAttempt starts the attempt's age and timeout at now. An age that included the wake would tell the callee and its

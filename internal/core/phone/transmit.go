@@ -16,13 +16,13 @@ func (c *call) transmit(now clock.Time) {
 	if c.mayExchangeMessages() {
 		c.expectResponse(now)
 	}
-	if usable != 0 && c.isHeld() {
+	if c.isHeld() && !c.phone.registration.holdsAttempts() {
 		c.releaseHeldAttempt(now)
 	}
 	switch {
 	case usable != 0 && c.state == stateClaiming:
 		c.sendClaim(now, visit.startTransmission(now, &c.retransmitter, usable, timing.RoamSchedule))
-	case usable == 0 || c.isSuppressed || c.state == stateInviting && c.invite.isRefused && !c.isInviteAdmitted():
+	case usable == 0 || c.isHeld() || c.isSuppressed || c.state == stateInviting && c.invite.isRefused && !c.isInviteAdmitted():
 		c.timer = clock.Never
 	case c.state == stateInviting && !c.invite.wasSent && c.phone.calls.isClaimingFrom(c.peer.ID, c.isWithheld):
 		c.timer, c.invite.receiptTime = now.Add(timing.InviteSchedule[0]), now

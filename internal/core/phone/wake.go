@@ -126,6 +126,9 @@ func (p *Phone) mayCall() bool {
 	if g.isWaking() && g.binding.attachments != 0 {
 		return true // A registered phone logs in again, as it does for a push message.
 	}
+	if g.state == StateLoggingIn && g.renewsTenure {
+		return !g.login.isShuttingDown // The attempt is held until the new tenure.
+	}
 	isWake := g.state == StateLoggingIn && g.pushState != nil && !g.login.takeover && !g.isLeavingTenure()
 	return p.GetState() == StateRegistered || isWake && !isBootstrap(p.host.config.Directory)
 }
