@@ -23,7 +23,7 @@ func (t *callTable) refuseInvite(now clock.Time, attempt *incomingAttempt, kind 
 		t.incoming.Release(now, attempt)
 		return
 	}
-	attempt.Refusal = uint8(kind)
+	attempt.Refusal, attempt.RefusalTenure = uint8(kind), invite.delivery.Tenure
 	if !t.claimRejection(now) {
 		return
 	}
@@ -37,7 +37,9 @@ func (t *callTable) refuseInvite(now clock.Time, attempt *incomingAttempt, kind 
 // sendRefusal lets the phone's leader hold the refusal for as long as the record may be claimed. Once another process has claimed
 // that, the refusal becomes recordGone: any other would pass for the response of a user whose phone has rung.
 func (t *callTable) sendRefusal(now clock.Time, attempt *incomingAttempt, invite *incomingInvite) {
-	if invite.delivery.State == signaling.RecordClaimed && !t.incoming.IsOwnClaim(&invite.delivery) {
+	// An acknowledged record has no nonce, and another process can have claimed it only in another tenure.
+	mayHideClaim := invite.delivery.State == signaling.RecordAcknowledged && invite.delivery.Tenure != attempt.RefusalTenure
+	if mayHideClaim || invite.delivery.State == signaling.RecordClaimed && !t.incoming.IsOwnClaim(&invite.delivery) {
 		attempt.Refusal = uint8(recordGone)
 	}
 	p, kind := t.phone, recordKind(attempt.Refusal)

@@ -87,6 +87,8 @@ type Attempt[Invite any] struct {
 	Report *Report
 	// changeTime is when the attempt entered its state.
 	changeTime clock.Time
+	// RefusalTenure is the tenure in which the phone has decided on Refusal.
+	RefusalTenure uint64
 	// Refusal is the response that the phone repeats to each transmission of the invite, or zero.
 	Refusal uint8
 	// HasYielded is set if the caller's CANCEL states that its phone rings for a call of this one.
