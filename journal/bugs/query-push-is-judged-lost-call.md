@@ -12,7 +12,7 @@
   A second reader showed that a dead peer still counted as a source of queries, and that a killed callee did not count as silent. Both are fixed, with a history each.
 - **Three more errors,** found by second readers. The rule excused a loss although a cut kept every query from the callee's home. It took a regional member without `caller_region` for one outside its
   region. It also took a phone's last kill for the end of its call, so a second kill hid a loss or caused a false report. Each has a history that the earlier checker judged wrongly.
-- **The rule also missed a callee that has only answered.** [The crisis at full size](../crisis-at-full-size.md) had two such false reports. Each pushed phone had lost power 2 s after it had dialed another.
+- **The rule also missed a callee that has only answered.** [The crisis at full size](../crisis-at-full-size.md) had two `lost-call` violations that fit this case. **That they were false is only inferred.** Each pushed phone had lost power 2 s after it had dialed another.
   Its callee then answers, and its queries request pushes 30 and 50 s later. Both phones had exactly two pushes, 20 s apart, of which the first came 35 and 37 s after their taps. One push of each met no attempt at all.
-  The other met an attempt that had been refused while its caller woke. The events of those callees were not kept, so their answers are inferred. A history records no answer, so a call that has rung now counts until its callee leaves it.
+  The other met an attempt that had been refused while its caller woke. The events of those callees were not kept, so nothing proves that they answered, and the run was not repeated. A history records no answer, so a call that has rung now counts until its callee leaves it.
   `push-of-an-answered-callees-query-meets-a-refused-attempt.jsonl` failed before, and two variants must still fail. `TestAnsweredCalleePushesACallerThatHasLostPower` shows the pushes.
