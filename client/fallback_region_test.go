@@ -40,10 +40,10 @@ func TestMemberThatHasFallenBackToAnotherRegionReturnsToItsHomeDuringACut(t *tes
 	isCut.Store(true)
 	cutTime := time.Now()
 	network.CutHome(t)
+	waitForStatus(t, member.Phone, func(status client.Status) bool { return status.Region == network.Home.Name })
+	require.Less(t, time.Since(cutTime), timing.HangupTimeout)
+	waitForStatus(t, member.Phone, func(status client.Status) bool { return status.Cut == client.CutFromOtherHomes })
 	require.NoError(t, outgoing.HangUp(ctx))
 	localphonetest.Receive(t, incoming.Done())
-	require.Less(t, time.Since(cutTime), timing.HangupTimeout)
 	require.Equal(t, client.ReasonPeerHangup, incoming.GetEndReason())
-	status, _ = member.GetStatus()
-	require.Equal(t, network.Home.Name, status.Region)
 }
