@@ -14,7 +14,7 @@ func (l *Leader) HandleClaim(now clock.Time, claim *Request) {
 	record, tracked := l.lookupRecord(&claim.Identity, claim.CallID), l.findAttempt(&claim.Identity, claim.CallID)
 	recordResponse(tracked)
 	if isUndecided(&record) {
-		if !l.isLive(now, &record, tracked) {
+		if !l.mayClaim(now, &record, tracked) {
 			l.Metrics.CountDrop("attempt_not_live")
 			return
 		}
@@ -30,6 +30,16 @@ func (l *Leader) HandleRevocation() { l.revocationEndTime = clock.Never }
 // interval of a waiting caller. Only the caller's group knows who calls, and it forwards nothing more for a revoked member.
 func (l *Leader) isLive(now clock.Time, record *inbox.Record, tracked *trackedAttempt) bool {
 	return tracked.IsLive(now) && (now >= l.revocationEndTime || !isUndecided(record) || now.Sub(tracked.ArrivalTime) < timing.MaxRefreshInterval)
+}
+
+// mayClaim is isLive for a phone's claim. The caller of an invite with several fragments backs off once its callee has acknowledged
+// one, so on a slow link no claim would follow a transmission within that interval.
+func (l *Leader) mayClaim(now clock.Time, record *inbox.Record, tracked *trackedAttempt) bool {
+	if !tracked.IsLive(now) {
+		return false
+	}
+	_, fragmentCount := signaling.GetFragmentPosition(tracked.GetFirstFragment())
+	return fragmentCount > 1 || l.isLive(now, record, tracked)
 }
 
 // answerClaim forwards the claim's RINGING only together with a grant that lets the phone ring.
