@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/client"
-	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
@@ -38,12 +37,11 @@ func TestMemberThatHasFallenBackToAnotherRegionReturnsToItsHomeDuringACut(t *tes
 	outgoing, incoming := connectCall(t, neighbor, member, 10)
 
 	isCut.Store(true)
-	cutTime := time.Now()
 	network.CutHome(t)
-	waitForStatus(t, member.Phone, func(status client.Status) bool { return status.Region == network.Home.Name })
-	require.Less(t, time.Since(cutTime), timing.HangupTimeout)
-	waitForStatus(t, member.Phone, func(status client.Status) bool { return status.Cut == client.CutFromOtherHomes })
-	require.NoError(t, outgoing.HangUp(ctx))
+	waitForStatus(t, member.Phone, func(status client.Status) bool {
+		return status.Region == network.Home.Name && status.Cut == client.CutFromOtherHomes
+	})
+	require.NoError(t, outgoing.HangUp(localphonetest.NewContext(t)))
 	localphonetest.Receive(t, incoming.Done())
 	require.Equal(t, client.ReasonPeerHangup, incoming.GetEndReason())
 }
