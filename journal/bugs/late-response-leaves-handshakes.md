@@ -8,5 +8,5 @@
   A keepalive whose round trip is short ends that, and replaces the late sample. The phone also saves its record when it finds its link thin, so that the wake after a kill knows.
 - **Result.** [The design entry](../thin-links.md#late-responses) has the measurements. With a radio that starts in 0.8 or 1.3 s, six portals and 5% loss, the mean time to the ring fell by 0.2 s.
 - **Cost.** After a late response, a handshake with a silent portal can wait for 7 s instead of 3.5 s while other packets arrive. A phone on a thin link writes its profile once more in each visit.
-  If one portal stops receiving just after the delayed handshakes, 33 of 900 wakes with a slow radio have other attachments than those in use 10 s after the call, and 9 had. In one traced run, the phone used that portal and replaced it like any lost one, after 18 s. Without that fault none has.
+  It also [took a fast link with a slow radio for a thin one](slow-radio-delays-replacement.md), until a later fix.
 - **Tests.** `TestFirstWakeAtTenKilobitsRingsPromptlyAfterAFastLink`, `TestFirstWakeOnAThinLinkLeavesNoAttachmentWithThreePortals`, `TestWakeWithASlowRadioRegistersOnceAndCorrectsItsRoundTrip`.

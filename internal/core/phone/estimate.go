@@ -25,6 +25,10 @@ const (
 	keepaliveMemory = 512
 	// maxPacketSizeRatio exceeds the size of a full packet over that of a keepalive, and so that of their round trips.
 	maxPacketSizeRatio = 16
+	// A packet of minGapSampleSize bytes occupies a link of 20 kbit/s for over 100 ms, which exceeds the usual jitter.
+	minGapSampleSize = 256
+	// maxFastByteTime is how long a byte occupies a link of 80 kbit/s.
+	maxFastByteTime = 100 * time.Microsecond
 )
 
 // pathEstimate describes a visit's access link and its path to the lighthouse. It improves with the
@@ -45,7 +49,9 @@ type pathEstimate struct {
 	followsEarlyRequest bool
 	// hasLateResponse is set once a handshake has been answered after its timeout, until a keepalive shows that the delay has passed.
 	hasLateResponse bool
-	recent          recentSamples
+	// hasShortPacketGap is set once a packet has followed another sooner than a thin link could have carried it.
+	hasShortPacketGap bool
+	recent            recentSamples
 }
 
 // GetRoundTrip returns the smoothed round trip to the portals, or zero before the first sample.
@@ -88,6 +94,13 @@ func (e *pathEstimate) correctLateSample(sample time.Duration) {
 	if e.hasLateResponse && e.fullSizeRoundTrip == 0 && sample <= timing.SlowRoundTrip/5 && 5*sample < e.roundTrip {
 		e.hasLateResponse, e.variation = false, 0
 		e.addRoundTrip(sample)
+	}
+}
+
+// addPacketGap takes a packet of size bytes that has arrived gap after an earlier one.
+func (e *pathEstimate) addPacketGap(size int, gap time.Duration) {
+	if size >= minGapSampleSize && gap < time.Duration(size)*maxFastByteTime {
+		e.hasShortPacketGap = true
 	}
 }
 
@@ -172,7 +185,7 @@ func (e *pathEstimate) isThin() bool {
 
 // isPresumedThin reports whether a late handshake response is all that the phone knows about a link that may be thin.
 func (e *pathEstimate) isPresumedThin() bool {
-	return e.hasLateResponse && e.fullSizeRoundTrip == 0 && e.mayBeThin()
+	return e.hasLateResponse && !e.hasShortPacketGap && e.fullSizeRoundTrip == 0 && e.mayBeThin()
 }
 
 func (e *pathEstimate) isMeasuredThin() bool {

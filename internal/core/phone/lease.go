@@ -54,6 +54,9 @@ func (v *portalConnections) addLease(now clock.Time, index int, request *access.
 func (v *portalConnections) renewLease(now clock.Time, index int, request *access.Request) {
 	a := &v.attachments[index]
 	v.schedule.owedLeases &^= 1 << index
+	if v.shouldDeferProof(now, index) {
+		return
+	}
 	if a.proofState == proofWithdrawn {
 		request.Lease.Seconds = uint8(v.getWithdrawnLeaseDuration() / time.Second)
 		return

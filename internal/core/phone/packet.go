@@ -143,6 +143,7 @@ func (v *portalConnections) handleDataPacket(now clock.Time, index int, packet *
 	if !isAuthentic {
 		return
 	}
+	v.estimate.addPacketGap(len(packet.Ciphertext), now.Sub(v.getReceiveTime()))
 	first, second := access.SplitPair(incoming.Message)
 	second, id := slices.Clone(second), a.session.ID // The layers of the first message reuse the buffer.
 	v.handleMessage(now, index, &incoming, first)

@@ -116,6 +116,17 @@ func (p *Phone) recordPredecessor(a *attachment) {
 	}
 }
 
+// shouldDeferProof reports whether the attachment at index keeps its initial lease, because its portal may still have a predecessor. A kill or a
+// freeze would otherwise leave both for minutes. portalConnections.proofTimer ends that wait, and a later attachment has none.
+func (v *portalConnections) shouldDeferProof(now clock.Time, index int) bool {
+	a, earlier := &v.attachments[index], v.phone.findPredecessors()
+	if earlier == nil || a.proofState != proofUnsent || now >= v.proofTimer || v.usesWebSocket() {
+		return false
+	}
+	isFinished := earlier.exchanges[index].id == a.session.ID && earlier.exchanges[index].requestCount > maxNeighborRequestCount
+	return !isFinished && now.Sub(earlier.startTime) < timing.InitialLeaseDuration
+}
+
 // getNeighborTimer returns when the attachment at index sends its next request.
 func (v *portalConnections) getNeighborTimer(earlier *predecessors, index int) clock.Time {
 	switch a, exchange := &v.attachments[index], &earlier.exchanges[index]; {

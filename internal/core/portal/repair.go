@@ -54,6 +54,9 @@ func (t *repairTable) getPolicy(entry *attachment) access.RepairPolicy {
 	return access.RepairPolicy{}
 }
 
+// GetRepairCount returns the number of attachments that a dump would show as active.
+func (p *Portal) GetRepairCount() int { return len(p.repairs.repairs) }
+
 // findOrAdd returns a pointer that is valid until the next call of findOrAdd or removeRepair.
 func (t *repairTable) findOrAdd(entry *attachment) *repair {
 	if entry.repairNumber == 0 {

@@ -45,6 +45,10 @@ func (p *Portal) openRequest(now clock.Time, from access.Endpoint, entry *attach
 	}
 	p.handleAcknowledgment(now, entry, incoming.Acknowledgment, request)
 	switch {
+	case incoming.Message == nil && entry.repairNumber == 0:
+		// The copy of a retransmission that serveRequest has acknowledged without a repair must not create one.
+		p.sendReply(now, entry, &access.Reply{Kind: access.MessageEmpty})
+		return hasMoved, false
 	case incoming.Message == nil:
 		p.scheduleAcknowledgment(now, entry)
 		return hasMoved, false

@@ -169,6 +169,9 @@ func (r *Relay) refuse(frame *node.Frame, up *wire.Up, refusal wire.Refusal, met
 	r.Metrics.CountRefusal(metricReason)
 	refusal.Tag = up.Tag
 	down := wire.Down{Flags: wire.FlagRefusal, Route: up.Route[:wire.TokenSize], Payload: refusal.Append(r.buffers.refusal[:0])}
+	// A wake retransmits for as long as a cut lasts, and the portal's repair of each refusal would name its attachment.
+	isFutile := refusal.Reason == wire.ReasonNoSpine && frame.Class != wire.ClassInvite && up.Flags.Has(wire.FlagRetransmission)
+	down.Flags = down.Flags.With(wire.FlagBestEffort, isFutile)
 	r.Network.Send(frame.From.ID, wire.ClassInCall, frame.Deadline, down.Append(r.buffers.output[:0], topology.Portal))
 }
 

@@ -30,3 +30,6 @@ func (r *Router) HasRegisteredAttachment(p *Phone) bool {
 	}
 	return false
 }
+
+// GetRepairCount returns the number of attachments for which the portal r has a repair.
+func (r *Router) GetRepairCount() int { return r.process.portal.GetRepairCount() }
