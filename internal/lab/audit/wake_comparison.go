@@ -34,10 +34,13 @@ type difference struct {
 	text   string
 }
 
-// findDifferences returns the most significant difference in the numbers of copies, and that in the bytes around them, if they exceed wakeSignificance.
+// findDifferences returns the most significant difference in the numbers of copies of each kind, and that in the bytes around all copies, if they
+// exceed wakeSignificance. One stray copy would otherwise decide which kind is reported.
 func (c wakeComparison) findDifferences() (texts []string) {
-	counts, fields := difference{chance: wakeSignificance}, difference{chance: wakeSignificance}
+	fields := difference{chance: wakeSignificance}
+	var differences []difference
 	for kind := range stateKindCount {
+		counts := difference{chance: wakeSignificance}
 		c.compareValues(&counts, fmt.Sprintf("the number of copies of its %s in all portals", kind), func(p *testPhone, values []byte) []byte {
 			total := 0
 			for _, byOwner := range c.copies {
@@ -51,6 +54,7 @@ func (c wakeComparison) findDifferences() (texts []string) {
 			}
 			return values
 		})
+		differences = append(differences, counts)
 		for offset := range len(stateContext{}) {
 			c.compareValues(&fields, fmt.Sprintf("the byte at offset %+d from its %s", offset-contextRadius, kind), func(p *testPhone, values []byte) []byte {
 				for _, byOwner := range c.copies {
@@ -62,7 +66,7 @@ func (c wakeComparison) findDifferences() (texts []string) {
 			})
 		}
 	}
-	for _, best := range []difference{counts, fields} {
+	for _, best := range append(differences, fields) {
 		if best.text != "" {
 			texts = append(texts, best.text)
 		}
