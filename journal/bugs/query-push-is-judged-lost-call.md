@@ -16,3 +16,5 @@
   Its callee then answers, and its queries request pushes 30 and 50 s later. Both phones had exactly two pushes, 20 s apart, of which the first came 35 and 37 s after their taps. One push of each met no attempt at all.
   The other met an attempt that had been refused while its caller woke. The events of those callees were not kept, so nothing proves that they answered, and the run was not repeated. A history records no answer, so a call that has rung now counts until its callee leaves it.
   `push-of-an-answered-callees-query-meets-a-refused-attempt.jsonl` failed before, and two variants must still fail. `TestAnsweredCalleePushesACallerThatHasLostPower` shows the pushes.
+- **That rule was too wide too.** An independent tester (a model) showed that it excused a loss during a ring that nobody answered. A ring that ends as `timeout` no longer counts, unless its caller has timed out too, whose TIMEOUT also ends an answered call.
+  The two `lost-call.refused-during-*` histories passed before. The full-size run's two violations cannot be checked against this rule, because the callees' events are gone.

@@ -18,8 +18,14 @@ func hasConnected(call *replay.Call) bool {
 	return call.Has(replay.Outcome) && call.Outcome == history.Connected
 }
 
+// mayBeAnswered is false if the ring was rejected or has expired. A callee that has answered ends with history.ReasonTimeout only by its caller's TIMEOUT.
+func mayBeAnswered(call *replay.Call) bool {
+	hasExpired := call.EndReasons[history.Callee] == history.ReasonTimeout && call.Reason != history.ReasonTimeout
+	return call.Has(replay.Start) && call.Has(replay.Ring) && !call.Has(replay.Reject) && !hasExpired
+}
+
 // listQueryableCalls returns, for each identity that is a callee in dues, the calls whose peer may query it. A callee queries from its
-// answer on, which a history does not record. Each call that has rung therefore counts for its caller.
+// answer on, which a history does not record. Each call that may have been answered therefore counts for its caller.
 func (c *Checker) listQueryableCalls(dues []dueReport) map[history.Identity][]*replay.Call {
 	calls := make(map[history.Identity][]*replay.Call)
 	for _, due := range dues {
@@ -27,8 +33,7 @@ func (c *Checker) listQueryableCalls(dues []dueReport) map[history.Identity][]*r
 	}
 	for call := range c.state.IterateCalls() {
 		for side, party := range call.Phones {
-			mayBeAnswered := history.Side(side) == history.Caller && call.Has(replay.Start) && call.Has(replay.Ring) && !call.Has(replay.Reject)
-			if _, isListed := calls[party.Identity]; isListed && (hasConnected(call) || mayBeAnswered) {
+			if _, isListed := calls[party.Identity]; isListed && (hasConnected(call) || history.Side(side) == history.Caller && mayBeAnswered(call)) {
 				calls[party.Identity] = append(calls[party.Identity], call)
 			}
 		}
