@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -51,12 +50,16 @@ type session struct {
 	// pendingCount is the number of those commands. isInputPaused is set during a login, logout or suspension.
 	pendingCount  int
 	isInputPaused bool
+	// pausingRequest is the latest such command, or nil for the first login. The result of an earlier one does not end its pause.
+	pausingRequest *request
 	// hasOwnTimeout is set if that is a logout or suspension.
 	hasOwnTimeout bool
 	// isScriptedTakeover is set if it is a takeover that a script has requested.
 	isScriptedTakeover bool
-	isQuitting         bool
-	queue              inputQueue
+	// isTakeoverAborted is set from the interruption of such a takeover to the next successful login.
+	isTakeoverAborted bool
+	isQuitting        bool
+	queue             inputQueue
 }
 
 type result struct {
@@ -124,11 +127,10 @@ func Run(ctx context.Context, config Config, input LineReader) error {
 	err := s.closePhone()
 	cancel()
 	for s.pendingCount > 0 {
-		result := <-s.results
-		s.finishCommand(result)
-		if s.isQuitting && s.isAbortedTakeover(result) {
-			exitErr = errors.Join(exitErr, errTakeoverIncomplete)
-		}
+		s.finishCommand(<-s.results)
+	}
+	if s.isTakeoverAborted {
+		exitErr = errors.Join(exitErr, errTakeoverIncomplete)
 	}
 	s.reportCalls()
 	if status, _ := s.Phone.GetStatus(); errors.Is(status.Err, client.ErrProfileChanged) {
@@ -138,10 +140,16 @@ func Run(ctx context.Context, config Config, input LineReader) error {
 	return errors.Join(exitErr, err)
 }
 
-// isAbortedTakeover reports whether result belongs to a script's takeover that the exit has interrupted.
-func (s *session) isAbortedTakeover(result result) bool {
+// recordLoginResult notes whether the exit or a logout has interrupted a script's takeover. It ignores the results of other commands.
+func (s *session) recordLoginResult(result result) {
+	isLogin := result.request == nil || result.request.Command == "login" || result.request.Command == "resume"
 	isTakeover := result.request == nil && s.Takeover || result.request != nil && result.request.Command == "login"
-	return s.IsJSON && isTakeover && (errors.Is(result.err, client.ErrClosed) || errors.Is(result.err, context.Canceled))
+	isAborted := errors.Is(result.err, client.ErrClosed) || errors.Is(result.err, context.Canceled) || errors.Is(result.err, client.ErrNotOnline)
+	if isLogin && result.err == nil {
+		s.isTakeoverAborted = false
+	} else if s.IsJSON && isTakeover && isAborted {
+		s.isTakeoverAborted = true
+	}
 }
 
 // closePhone emits the reports that arrive until the phone is closed, which sends their acknowledgments.
@@ -204,7 +212,8 @@ func (s *session) finishCommand(result result) {
 	}
 	s.reportStatus()
 	s.reportCalls()
-	if result.request == nil || slices.Contains([]string{"login", "logout", "suspend", "resume", "call"}, result.request.Command) {
+	s.recordLoginResult(result)
+	if result.request == s.pausingRequest {
 		s.isInputPaused = false
 	}
 	if result.request != nil {
@@ -227,6 +236,6 @@ func (s *session) runWithPausedInput(request *request, operation func() error) e
 	err := s.runInBackground(request, operation)
 	s.isInputPaused, s.queue.exitDeadline = errors.Is(err, errPending), time.Time{}
 	s.hasOwnTimeout = request != nil && (request.Command == "logout" || request.Command == "suspend")
-	s.isScriptedTakeover = false
+	s.pausingRequest, s.isScriptedTakeover = request, false
 	return err
 }
