@@ -117,9 +117,11 @@ export class AudioCall extends Emitter<{ change: [] }> {
 
   /** Declines, cancels or hangs up. */
   hangUp(): void {
+    if (!this.isIncoming || this.#hasSentAnswer) this.#end("hangup");
+    // A rejection would withdraw the request of a callback that the user has answered.
+    else if (this.isCallback && this.state !== "incoming") this.#endAfterFailure("hangup");
     // Until the answer has left, the caller can only be told that the user has declined.
-    if (this.isIncoming && !this.#hasSentAnswer) this.#end("declined", () => this.call?.reject());
-    else this.#end("hangup");
+    else this.#end("declined", () => this.call?.reject());
   }
 
   setMuted(isMuted: boolean): void {

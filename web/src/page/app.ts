@@ -227,7 +227,10 @@ export class App {
   #hideSession(phase: "locked" | "erasing"): void {
     this.#forcedPhase = phase;
     this.#key.clear();
-    this.line.call?.hangUp();
+    const { call } = this.line;
+    // A rejection would withdraw the callback request, which a lock must keep.
+    if (phase === "locked" && call?.isCallback && call.state === "incoming") call.call?.reportGone().catch(() => call.hangUp());
+    else call?.hangUp();
     this.handleChange();
   }
 
@@ -338,7 +341,7 @@ export class App {
         this.session?.client.close();
       },
     });
-    if (!this.#ownership) return this.#closeSession("elsewhere");
+    if (!this.#ownership || this.isErasing) return this.#closeSession("elsewhere");
     try {
       const storage = await EncryptedStorage.open(this.#ownership, password ?? (await this.#key.get()));
       storage.on("loss", () => this.#handleStorageLoss(storage));

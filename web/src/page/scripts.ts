@@ -1,4 +1,5 @@
 import { precompileInWorkers, type Runtime, startInWorker } from "@vanterra/mist";
+import { waitForServiceWorkerRemoval } from "../erasure.ts";
 
 const serviceWorkerPath = "service-worker.js";
 
@@ -37,6 +38,7 @@ export function startRuntime(): Runtime {
 
 /** Call it after the module has loaded, so that the worker's cache takes the module from the HTTP cache. */
 export async function registerServiceWorker(): Promise<ServiceWorkerRegistration> {
+  await waitForServiceWorkerRemoval();
   // A registration would wait for the browser's check for an update, which takes minutes if the web host is blocked.
   const existing = await navigator.serviceWorker.getRegistration();
   const registration = existing?.active ? existing : await navigator.serviceWorker.register(policy.createScriptURL(serviceWorkerPath));
