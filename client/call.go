@@ -102,6 +102,11 @@ func (p *Phone) addCall(id phone.CallID, peer Peer) *Call {
 // Like every method that sends to the peer, it returns ErrRevealsAddress for SDP with an address that is
 // not a TURN server's. See [Phone.GetICEServers].
 func (p *Phone) Dial(ctx context.Context, callee Address, description []byte, options DialOptions) (*Call, error) {
+	return p.dialCallee(ctx, callee, description, options, 0)
+}
+
+// dialCallee is Dial for a call that, for retryDuration, repeats an invite that overload has refused.
+func (p *Phone) dialCallee(ctx context.Context, callee Address, description []byte, options DialOptions, retryDuration time.Duration) (*Call, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -117,7 +122,7 @@ func (p *Phone) Dial(ctx context.Context, callee Address, description []byte, op
 		p.repeatRefusedSearch()
 		call = p.addCall(id, Peer{Address: callee})
 		if call.filter = filter; !hotline.IsMessage(description) {
-			call.invitation = &invitation{offer: bytes.Clone(description), isWithheld: options.WithholdCallerID}
+			call.invitation = &invitation{offer: bytes.Clone(description), isWithheld: options.WithholdCallerID, retryDeadline: now.Add(retryDuration)}
 		}
 		p.goroutines.Go(func() {
 			if waitForSignal(ctx, call.decided) != nil {

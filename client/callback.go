@@ -160,6 +160,7 @@ func (p *Phone) advanceReceipts(now clock.Time) {
 func (c *Call) IsCallback() bool { return c.isCallback }
 
 // AcceptCallback ends the incoming callback, and is then [Phone.Dial] to its hotline, which holds an operator for the new call.
+// If overload refuses that call, the phone repeats it for 15 s.
 func (c *Call) AcceptCallback(ctx context.Context, offer []byte) (*Call, error) {
 	if !c.isCallback {
 		return nil, ErrCallState
@@ -172,5 +173,5 @@ func (c *Call) AcceptCallback(ctx context.Context, offer []byte) (*Call, error) 
 	}
 	cancel()
 	_ = c.HangUp(answerCtx) // Its only error is that of the context.
-	return c.phone.Dial(ctx, c.peer.Address, offer, DialOptions{})
+	return c.phone.dialCallee(ctx, c.peer.Address, offer, DialOptions{}, timing.CallbackDialTimeout)
 }

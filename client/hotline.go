@@ -108,7 +108,8 @@ func (p *Phone) handleHotlineEvent(now clock.Time, event *phone.Event) bool {
 	if call == nil || call.endReason != "" {
 		return false
 	}
-	if call.queue == nil && call.invitation != nil && event.Kind == phone.EventOutcome && event.Outcome == phone.OutcomeConnected && hotline.IsMessage(event.Data) {
+	isHotlineAnswer := event.Kind == phone.EventOutcome && event.Outcome == phone.OutcomeConnected && hotline.IsMessage(event.Data)
+	if call.queue == nil && call.invitation != nil && (isHotlineAnswer || call.invitation.needsRetry(now, event)) {
 		call.enterQueue(now)
 	}
 	if call.queue == nil {

@@ -36,12 +36,20 @@ type invitation struct {
 	offer      []byte
 	messages   [][]byte
 	isWithheld bool
+	// retryDeadline is until when a hotline holds an operator for the call, whose invite is therefore repeated after overload.
+	retryDeadline clock.Time
+}
+
+// needsRetry reports whether event is a refusal after which the invite is repeated.
+func (i *invitation) needsRetry(now clock.Time, event *phone.Event) bool {
+	return event.Kind == phone.EventOutcome && event.Reason == phone.ReasonOverload && now < i.retryDeadline
 }
 
 // queue is the state of a Call that a hotline has answered. Call.id is then the latest auxiliary call to the hotline. The phone
 // has at most one attempt to an operator, and the first that connects ends the queue, so a call never connects twice.
 type queue struct {
-	ticket   hotline.Ticket
+	ticket hotline.Ticket
+	// position is zero while the phone repeats the invite of an answered callback. The hotline finds that request by its address.
 	position int
 	deadline clock.Time
 	// rejoinTime is clock.Never while the call to the hotline is active.
@@ -138,6 +146,10 @@ func (c *Call) handleQueueEvent(now clock.Time, event *phone.Event) {
 		c.handleHotlineMessage(now, hotline.Parse(event.Data))
 	case event.Kind == phone.EventOutcome && event.Reason == phone.ReasonUnsupportedMedia: // An ordinary phone has the identity now.
 		c.endInQueue(now, OutcomeBusy, ReasonHotlineClosed)
+	case q.position == 0 && c.invitation.needsRetry(now, event):
+		q.rejoinTime = now.Add(timing.RefusedReportRetryInterval)
+	case q.position == 0 && event.Kind == phone.EventOutcome:
+		c.endInQueue(now, Outcome(event.Outcome.String()), Reason(event.Reason.String()))
 	case event.Kind == phone.EventOutcome || event.Kind == phone.EventCallEnd:
 		c.handleHotlineLoss(now, Reason(event.Reason.String()))
 	case event.Kind == phone.EventPeerSilent || event.Kind == phone.EventPeerResponsive:
@@ -281,6 +293,9 @@ func (c *Call) advanceQueue(now clock.Time) {
 	case now >= q.rejoinTime:
 		c.rejoinQueue(now)
 	}
+	if q.position == 0 {
+		return
+	}
 	status := QueueStatus{QueueWaiting, q.position}
 	if q.attempt != nil {
 		status.State = QueueRinging
@@ -295,12 +310,15 @@ func (c *Call) rejoinQueue(now clock.Time) {
 		Callee: c.peer.Address.value.ID, CalleeHome: c.peer.Address.value.Home, WithholdCallerID: c.invitation.isWithheld, IsAuxiliary: true,
 		Description: hotline.Message{Kind: hotline.KindRejoin, Ticket: c.queue.ticket}.Encode(), Timeout: timing.HotlineRequestTimeout,
 	})
-	if err != nil {
+	switch {
+	case err == nil:
+		c.queue.rejoinTime = clock.Never
+		c.setCoreID(id)
+	case c.queue.position == 0: // For example, overload has refused the wake, and the phone sleeps again.
+		c.endInQueue(now, OutcomeBusy, ReasonOverload)
+	default:
 		c.queue.rejoinTime = now.Add(timing.QueueRetryInterval)
-		return
 	}
-	c.queue.rejoinTime = clock.Never
-	c.setCoreID(id)
 }
 
 func getOfflineReason(cause error) Reason {

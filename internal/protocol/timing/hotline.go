@@ -20,7 +20,7 @@ const (
 	PacedProbeInterval = 25 * time.Millisecond
 	// QueueRetryInterval is the least time between the failed attempts of a caller or an operator to reach its hotline.
 	QueueRetryInterval = 2 * time.Second
-	// RefusedReportRetryInterval replaces it after overload has refused a report, as it does to most invites in a rush of callers who redial.
+	// RefusedReportRetryInterval replaces it after overload has refused a report or the call that follows a callback, as it does to most invites in a rush of callers who redial.
 	RefusedReportRetryInterval = 300 * time.Millisecond
 	// HotlineRequestTimeout is the timeout of each attempt to reach a hotline.
 	HotlineRequestTimeout = 30 * time.Second
