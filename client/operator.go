@@ -99,7 +99,10 @@ type decline struct {
 }
 
 func (o *operator) hasDeclined(key hotline.Key, address Address) bool {
-	return slices.ContainsFunc(o.declines, func(d decline) bool { return d.key == key || !address.IsZero() && d.address.HasSameKey(address) })
+	now := clock.Now() // An idle phone has no step that would remove an expired entry.
+	return slices.ContainsFunc(o.declines, func(d decline) bool {
+		return now < d.expiry && (d.key == key || !address.IsZero() && d.address.HasSameKey(address))
+	})
 }
 
 // SetOperatorState signs in at a hotline, pauses or signs out. The state applies to the phone at once, and is kept in the

@@ -27,6 +27,9 @@ type operator struct {
 	// lastSerial is that of the latest referral, and rungSerial of the latest that the operator has reported as rung.
 	lastSerial, rungSerial uint64
 	reservation            *reservation
+	// declinedCallers holds, by a rejected caller's address, until when its new requests avoid the operator. The operator's phone
+	// would refuse their referrals, and each refusal would start timing.OperatorDeclineMemory again. It never reaches the table.
+	declinedCallers map[string]time.Time
 	// hasReported is set by the first report to this queue, which is later than every report to another instance.
 	hasReported bool
 	probeState

@@ -54,6 +54,8 @@ type model struct {
 	lastSerials   map[string]uint64
 	// declineTimes holds when an operator last declined a request, or was unreachable for it.
 	declineTimes map[pairing]time.Time
+	// memberDeclineTimes holds when an operator last declined a caller with an address, by both addresses.
+	memberDeclineTimes map[[2]string]time.Time
 	// owedCallbacks holds the members with an acknowledged request, and ringingCallbacks the effects without a result.
 	owedCallbacks    map[string]bool
 	callbackCounts   map[string]int
@@ -125,7 +127,8 @@ func (m *model) checkReferral(caller *modelCaller, effect Effect) {
 	require.GreaterOrEqual(m, m.now.Sub(m.referralTimes[effect.Address]), timing.ReferralConfirmationTimeout, "an operator has one caller at a time")
 	for _, other := range m.callers {
 		isReady := other.session != 0 && other.referral == nil && !other.isSilent && !m.now.Before(other.retryTime) &&
-			m.now.Sub(m.declineTimes[pairing{other.key, effect.Address}]) >= timing.OperatorDeclineMemory
+			m.now.Sub(m.declineTimes[pairing{other.key, effect.Address}]) >= timing.OperatorDeclineMemory &&
+			m.now.Sub(m.memberDeclineTimes[[2]string{other.address, effect.Address}]) >= timing.OperatorDeclineMemory
 		require.False(m, other.key != 0 && other.key < caller.key && (isReady || m.now.Before(other.holdTime)), "an earlier caller is passed over")
 	}
 	caller.referral, m.referralTimes[effect.Address], m.lastSerials[effect.Address] = &effect, m.now, effect.Serial
@@ -250,6 +253,9 @@ func (m *model) listActions() map[string]func(*rapid.T) {
 			} else if result == hotline.ResultDeclined || result == hotline.ResultUnreachable {
 				m.declineTimes[pairing{referral.Key, referral.Address}] = m.now
 			}
+			if result == hotline.ResultDeclined && caller.address != "" {
+				m.memberDeclineTimes[[2]string{caller.address, referral.Address}] = m.now
+			}
 			m.HandleResult(m.now, caller.session, referral.Serial, result)
 		},
 		"connect": func(*rapid.T) { m.connect(drawElement(m, m.callers, hasReferral)) },
@@ -329,6 +335,7 @@ func TestQueueKeepsItsInvariantsAndServesEveryRequest(t *testing.T) {
 			T: t, Queue: New(testStartTime, testConfig, NewTable(), testOperators, new(Counters), 1, 1), now: testStartTime,
 			reports: map[string]hotline.Report{}, referralTimes: map[string]time.Time{}, lastSerials: map[string]uint64{},
 			owedCallbacks: map[string]bool{}, callbackCounts: map[string]int{}, laterRequests: map[string]bool{}, declineTimes: map[pairing]time.Time{},
+			memberDeclineTimes: map[[2]string]time.Time{},
 		}
 		m.sendReport(testOperators[0], func(r *hotline.Report) { r.Presence = hotline.PresenceAvailable })
 		for range 3 {

@@ -7,6 +7,7 @@ package queue
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -176,6 +177,7 @@ func (q *Queue) screenRequest(r *request) {
 // Advance runs the timers. The driver calls it every timing.HotlineTick.
 func (q *Queue) Advance(now time.Time) {
 	for _, o := range q.operators {
+		maps.DeleteFunc(o.declinedCallers, func(_ string, expiry time.Time) bool { return !now.Before(expiry) })
 		if o.reservation != nil && !now.Before(o.reservation.deadline) {
 			q.mayBeIsolated = q.mayBeIsolated || o.reservation.isUnconfirmed && !q.contactTime.After(o.reservation.startTime)
 			o.reservation = nil
@@ -201,7 +203,7 @@ func (q *Queue) dispatchRequests(now time.Time) {
 		if r.hasPosition(now) {
 			position++
 		}
-		index := slices.IndexFunc(free, func(o *operator) bool { return !now.Before(r.declineExpiries[o.Address]) })
+		index := slices.IndexFunc(free, func(o *operator) bool { return !r.mustAvoidOperator(now, o) })
 		switch {
 		case index < 0 || r.isBlocked:
 			continue

@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -80,7 +81,7 @@ func (q *Queue) HandleResult(now time.Time, session SessionID, serial uint64, re
 	r.referralSerial, r.referralOperator = 0, nil
 	isEarly := now.Sub(r.referralTime) < q.config.RingTimeout
 	if result == hotline.ResultDeclined {
-		r.avoidOperator(o, now.Add(timing.OperatorDeclineMemory))
+		r.recordDecline(o, now.Add(timing.OperatorDeclineMemory))
 	} else if result == hotline.ResultUnreachable && isEarly {
 		q.suspectOperator(now, r, o)
 	}
@@ -108,6 +109,21 @@ func (r *request) avoidOperator(o *operator, expiry time.Time) {
 		r.declineExpiries = map[string]time.Time{}
 	}
 	r.declineExpiries[o.Address] = expiry
+}
+
+// recordDecline also applies to the caller's later requests, unless it withholds its address, or another offer may suit o.
+func (r *request) recordDecline(o *operator, expiry time.Time) {
+	if r.avoidOperator(o, expiry); r.callerAddress == "" || r.mediaRejections[o.Address] {
+		return
+	}
+	if o.declinedCallers == nil {
+		o.declinedCallers = map[string]time.Time{}
+	}
+	o.declinedCallers[r.callerAddress] = expiry
+}
+
+func (r *request) mustAvoidOperator(now time.Time, o *operator) bool {
+	return now.Before(r.declineExpiries[o.Address]) || now.Before(o.declinedCallers[cmp.Or(r.address, r.callerAddress)])
 }
 
 // HandleMediaRejection precedes the HandleResult of a referral whose operator cannot use the caller's offer.

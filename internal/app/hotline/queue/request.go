@@ -163,7 +163,7 @@ func (q *Queue) mayKeepOperator(now time.Time, r *request, o *operator) bool {
 	hasEarlierCaller := slices.ContainsFunc(q.requests, func(other *request) bool {
 		return other.key < r.key && (other.isReadyForReferral(now) || now.Before(other.holdTime))
 	})
-	return !hasEarlierCaller && o.getState(now) == OperatorFree && !r.isBlocked && !now.Before(r.declineExpiries[o.Address])
+	return !hasEarlierCaller && o.getState(now) == OperatorFree && !r.isBlocked && !r.mustAvoidOperator(now, o)
 }
 
 func (q *Queue) getPosition(now time.Time, r *request) int {
