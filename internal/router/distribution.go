@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -81,33 +80,12 @@ func (r *Router) Submit(ctx context.Context, encoded []byte) error {
 }
 
 var errRouterIsNew = errors.New("the router is new and has not yet received an update from the network, which may therefore refuse its links; " +
-	"submit the update to a router that ran before this one was added, or to a relay if a region with a home is cut off and has no such router")
+	"submit the update to a router that ran before this one was added")
 
 // mayBeUnknown reports whether the routers that lack a topology update may not know this one. They would then refuse its links, and so never
 // get that update. A working link proves nothing, because routers that are added together have links among themselves.
 func (r *Router) mayBeUnknown() bool {
 	return r.configuration.Load().View.IsAdded && r.documents[topology.KindTopology].Document == nil
-}
-
-// servesCutRegion reports whether the router is a relay of a region with a home that is cut off, and reaches every older neighbor in that region.
-// An update then spreads as far as one at any older router would. A global spine that lacks the router's key rejects its dial, which shows that there is no cut.
-func (r *Router) servesCutRegion(ctx context.Context) bool {
-	view := r.configuration.Load().View
-	if view.Self.Level != topology.Relay || !slices.ContainsFunc(view.Neighbors, func(neighbor topology.Router) bool { return neighbor.Home.IsRegional() }) {
-		return false
-	}
-	mayMissUpdate := func(neighbor topology.Router) bool {
-		switch {
-		case neighbor.PublicKey == [32]byte{}: // It is revoked.
-			return false
-		case neighbor.Level == topology.Spine && neighbor.Home == topology.GlobalHome:
-			return !r.connector.IsUnreachable(neighbor.ID)
-		default:
-			return neighbor.AddedVersion < view.Self.AddedVersion && !r.loop.Mesh.GetPeer(neighbor.ID).Connected
-		}
-	}
-	var isServing bool
-	return r.loop.Call(ctx, func() { isServing = !slices.ContainsFunc(view.Neighbors, mayMissUpdate) }) && isServing
 }
 
 func (r *Router) submitDocument(ctx context.Context, encoded []byte) error {
@@ -123,7 +101,7 @@ func (r *Router) submitDocument(ctx context.Context, encoded []byte) error {
 		case submitted.Version <= held.GetVersion() && !bytes.Equal(submitted.SignedManifest, held.SignedManifest):
 			return fmt.Errorf("rollback refused: update has %s version %d, and the router has another of version %d; submit the newest update, "+
 				"or if this is the newest, run `mist authority recover` and publish again", submitted.Kind, submitted.Version, held.Version)
-		case submitted.Kind == topology.KindTopology && r.mayBeUnknown() && !r.servesCutRegion(ctx):
+		case submitted.Kind == topology.KindTopology && r.mayBeUnknown():
 			return errRouterIsNew
 		}
 		if err := r.installDocument(ctx, submitted); err != nil {

@@ -5,5 +5,5 @@
 - **Cause.** The router guessed from its version and its links whether the network knew it. A later version, and links to other new routers, defeated that guess.
 - **Fix.** The authority records which version has added each router or its key, and a view states whether any router is older. Such a router refuses a topology update until it has received one from a neighbor.
   The oldest routers accept every update, so a network that was first deployed at a later version can still be updated.
-- **Cost.** A view has two more optional fields. If a cut leaves only routers on one side that have never had an update, those need their bundles by hand, unless they form [a region with a home](rebuilt-region-refused-updates.md).
+- **Cost.** A view has two more optional fields. If a network has never had an update, and a cut leaves only newer routers on one side, those need their bundles by hand.
 - **Tests.** `TestSubmissionToAnAddedRouterFailsOrReachesTheOldOnes`, `TestAddedRouterRefusesAnUpdateAlthoughMostOfItsLinksWork`.

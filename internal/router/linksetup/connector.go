@@ -53,8 +53,6 @@ type Connector struct {
 	goroutines         sync.WaitGroup
 	// dialers holds the function that stops each neighbor's dialer.
 	dialers map[topology.Router]context.CancelFunc
-	// isUnreachable maps a topology.RouterID to the result of IsUnreachable.
-	isUnreachable sync.Map
 
 	indexMutex   sync.Mutex
 	localIndexes map[topology.RouterID]uint16
@@ -101,20 +99,11 @@ func (c *Connector) Close() {
 	c.goroutines.Wait()
 }
 
-// IsUnreachable reports whether the latest dial of neighbor has failed without a rejection by either end. It is false until a dial has ended.
-func (c *Connector) IsUnreachable(neighbor topology.RouterID) bool {
-	isUnreachable, _ := c.isUnreachable.Load(neighbor)
-	return isUnreachable == true
-}
-
 // maintainConnection dials whenever there is no connection, but spaces the attempts.
 func (c *Connector) maintainConnection(ctx context.Context, neighbor topology.Router) {
 	for ctx.Err() == nil {
 		nextAttempt := time.Now().Add(timing.LinkRedialInterval/2 + rand.N(timing.LinkRedialInterval/2))
-		established, err := c.dial(ctx, &neighbor)
-		_, isRejected := errors.AsType[rejectionError](err)
-		c.isUnreachable.Store(neighbor.ID, err != nil && !isRejected && ctx.Err() == nil)
-		if err == nil {
+		if established, err := c.dial(ctx, &neighbor); err == nil {
 			select {
 			case <-established.closed:
 			case <-ctx.Done():
