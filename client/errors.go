@@ -43,21 +43,24 @@ var (
 	ErrRegionIsolated = transport.ErrIsolated
 	// ErrRegionPortalsUnknown is the ErrUnreachable of a phone that knows no portal of Options.Region, because a bootstrap file has
 	// revoked the earlier ones and lists none.
-	ErrRegionPortalsUnknown error = regionPortalsUnknownError{}
+	ErrRegionPortalsUnknown error = unreachableError("the phone knows no valid portal of the chosen region: " +
+		"install a bootstrap file that lists that region, or choose another region")
+	// ErrBootstrapPortalsUnreachable is the ErrUnreachable of a phone that knows only a bootstrap file's portals of Options.Region, because that
+	// file has revoked the earlier ones. Other portals of the region may still answer.
+	ErrBootstrapPortalsUnreachable error = unreachableError("the phone knows only the bootstrap file's portals of the chosen region, and none answered: " +
+		"if the connection works, install a bootstrap file with other portals of that region")
 	// ErrOverloaded means that the network has refused to wake the phone for an outgoing call.
 	ErrOverloaded      = errors.New("the network is overloaded; try again in a few seconds")
 	ErrUpgradeRequired = errors.New("the network no longer speaks this program's protocol version: upgrade the program")
 	ErrUnknownRegion   = errors.New("the network has no such region")
 )
 
-// regionPortalsUnknownError omits the text of ErrUnreachable, which names other causes.
-type regionPortalsUnknownError struct{}
+// unreachableError matches ErrUnreachable, but omits its text, which names other causes.
+type unreachableError string
 
-func (regionPortalsUnknownError) Error() string {
-	return "the phone knows no valid portal of the chosen region: install a bootstrap file that lists that region, or choose another region"
-}
+func (e unreachableError) Error() string { return string(e) }
 
-func (regionPortalsUnknownError) Unwrap() error { return ErrUnreachable }
+func (unreachableError) Unwrap() error { return ErrUnreachable }
 
 const loginHint = "log in once to move the identity to this device (--login, or Phone.Login in the SDK)"
 

@@ -55,13 +55,9 @@ func TestRestrictedPhoneWithoutPortalsSearchesNoRegionAndNamesTheCause(t *testin
 			running, err := Start(profile, Options{Region: "fr"})
 			require.NoError(t, err)
 			t.Cleanup(func() { require.NoError(t, running.Close()) })
-			go func() { _ = running.Login(t.Context()) }()
-			status, changed := running.GetStatus()
-			for ; status.Err == nil; status, changed = running.GetStatus() {
-				<-changed
-			}
-			require.ErrorIs(t, status.Err, ErrRegionPortalsUnknown)
-			require.ErrorIs(t, status.Err, ErrUnreachable)
+			err = waitForLoginError(t, running)
+			require.ErrorIs(t, err, ErrRegionPortalsUnknown)
+			require.ErrorIs(t, err, ErrUnreachable)
 			require.NoError(t, running.Close())
 			running.searchDelay = timing.SearchBackoff
 			query, err := running.buildQuery()
@@ -69,4 +65,44 @@ func TestRestrictedPhoneWithoutPortalsSearchesNoRegionAndNamesTheCause(t *testin
 			require.Empty(t, listPortalIDs(query.Regions))
 		})
 	}
+}
+
+func TestRestrictedPhoneReportsThatItKnowsOnlyThePortalsOfTheFile(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		region        string
+		oldestVersion uint64
+		expected      error
+	}{
+		"ended portals":   {"fr", 2, ErrBootstrapPortalsUnreachable},
+		"no revocation":   {"fr", 1, ErrUnreachable},
+		"no fixed region": {"", 2, ErrUnreachable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			profile, network := copyFixture(t), newRevokingAuthority(t)
+			network.directory.Regions = append(network.directory.Regions, topology.Region{ID: 2, Name: "fr", Portals: []topology.PortalEntry{{ID: 3, PublicKey: [32]byte{3}}}})
+			network.installRegionalBootstrap(profile, 1)
+			network.storeDirectory(profile)
+			network.directory.Version, network.directory.Revocations = 2, topology.Revocations{OldestVersion: test.oldestVersion}
+			network.installRegionalBootstrap(profile, 1, 3)
+
+			running, err := Start(profile, Options{Region: test.region})
+			require.NoError(t, err)
+			t.Cleanup(func() { require.NoError(t, running.Close()) })
+			err = waitForLoginError(t, running)
+			require.Equal(t, test.expected, err)
+			require.ErrorIs(t, err, ErrUnreachable)
+		})
+	}
+}
+
+func waitForLoginError(t *testing.T, running *Phone) error {
+	t.Helper()
+	go func() { _ = running.Login(t.Context()) }()
+	status, changed := running.GetStatus()
+	for ; status.Err == nil; status, changed = running.GetStatus() {
+		<-changed
+	}
+	return status.Err
 }

@@ -157,14 +157,25 @@ func (p *Phone) getHome() *topology.HomeDirectory {
 
 func (p *Phone) finishSearch(now clock.Time, reply transport.Reply, err error) {
 	if err != nil {
-		if p.lacksRegionPortals() && !p.options.UnlistedOnly && !errors.Is(err, ErrRegionIsolated) {
-			err = ErrRegionPortalsUnknown
-		}
-		p.retrySearch(err)
+		p.retrySearch(p.refineSearchError(err))
 		return
 	}
 	p.recordSearchResult(reply)
 	p.useRoute(now, reply)
+}
+
+// refineSearchError replaces err if a bootstrap file has limited the search in Options.Region.
+func (p *Phone) refineSearchError(err error) error {
+	switch {
+	case p.options.Region == "" || p.options.UnlistedOnly || p.store.isFirstLogin() || errors.Is(err, ErrRegionIsolated):
+		return err
+	case p.lacksRegionPortals():
+		return ErrRegionPortalsUnknown
+	case p.store.hasEndedPortals() && errors.Is(err, ErrUnreachable):
+		return ErrBootstrapPortalsUnreachable
+	default:
+		return err
+	}
 }
 
 func (p *Phone) useRoute(now clock.Time, reply transport.Reply) {

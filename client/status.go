@@ -37,7 +37,8 @@ type Status struct {
 	// Err is ErrSuperseded, ErrDenied, ErrUnknownRegion, ErrProfileChanged or ErrClosed if that ended the
 	// login. While the phone keeps trying, it is ErrUnreachable if no portal serves it, ErrUpgradeRequired
 	// if portals refuse this version, ErrOverloaded after the refusal of its wake for a call, and ErrUnknownHome while the network
-	// lacks its regional home. Otherwise it is nil. ErrRegionIsolated, ErrRegionPortalsUnknown and ErrDeviceIDLost name a more exact cause.
+	// lacks its regional home. Otherwise it is nil. ErrRegionIsolated, ErrRegionPortalsUnknown, ErrBootstrapPortalsUnreachable and
+	// ErrDeviceIDLost name a more exact cause.
 	Err error
 	// Region is the name of the region whose portals the phone uses. It is empty until one answers.
 	Region string

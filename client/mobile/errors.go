@@ -71,9 +71,10 @@ const (
 
 // These errors have the code of the error of which they are a case. Only the message tells them apart.
 const (
-	ErrorDeviceIDLost         = ErrorSuperseded
-	ErrorRegionIsolated       = ErrorUnreachable
-	ErrorRegionPortalsUnknown = ErrorUnreachable
+	ErrorDeviceIDLost                = ErrorSuperseded
+	ErrorRegionIsolated              = ErrorUnreachable
+	ErrorRegionPortalsUnknown        = ErrorUnreachable
+	ErrorBootstrapPortalsUnreachable = ErrorUnreachable
 )
 
 var errInvalidAddress = errors.New("invalid address")

@@ -171,6 +171,7 @@ func (s *session) reportStatus() <-chan struct{} {
 		report.IsSubscriptionGone != previous.IsSubscriptionGone || report.Cut != previous.Cut ||
 		errors.Is(status.Err, client.ErrRegionIsolated) != errors.Is(s.status.Err, client.ErrRegionIsolated) ||
 		errors.Is(status.Err, client.ErrRegionPortalsUnknown) != errors.Is(s.status.Err, client.ErrRegionPortalsUnknown) ||
+		errors.Is(status.Err, client.ErrBootstrapPortalsUnreachable) != errors.Is(s.status.Err, client.ErrBootstrapPortalsUnreachable) ||
 		status.State == client.StateOnline && (report.Region != previous.Region || report.Transport != previous.Transport || report.IsUnlisted != previous.IsUnlisted) {
 		s.emit(report)
 	}

@@ -132,6 +132,9 @@ func formatStatus(e *event) string {
 		return "Portals answer, but their region is cut off from the rest of the network. Still trying."
 	case e.Message == client.ErrRegionPortalsUnknown.Error():
 		return "This phone knows no valid portal of the region that you chose. Install a bootstrap file that lists that region, or choose another one."
+	case e.Message == client.ErrBootstrapPortalsUnreachable.Error():
+		return "This phone knows only the bootstrap file's portals of the region that you chose, and none answers. " +
+			"If the connection works, install a file with other portals of that region. Still trying."
 	case e.Reason == "unknown_home":
 		return "The network no longer has your regional home, so you cannot call or be called. Ask your organization for a new invitation."
 	case e.Reason == "unreachable":
