@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -26,13 +27,18 @@ func (a *authorityCommands) newIssueBootstrapCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		command.PrintErrf("The file lists %s.\n", strings.Join(names, ", "))
-		if omitted := signer.ListOmittedRegions(names); len(omitted) > 0 {
-			command.PrintErrf("It revokes the portals of older directories, so do not give it to a user who has chosen one of these regions with --region: %s.\n",
-				strings.Join(omitted, ", "))
-		}
+		command.PrintErrf("The file lists %s.\n%s", strings.Join(names, ", "), formatOmittedRegions(signer.ListOmittedRegions(names)))
 		_, err = command.OutOrStdout().Write(contents)
 		return err
 	}
 	return command
+}
+
+// formatOmittedRegions returns a warning that ends with a newline, or "" if regionNames is empty.
+func formatOmittedRegions(regionNames []string) string {
+	if len(regionNames) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("The bootstrap file revokes the portals of older directories, so it can lock out a phone whose --region is one of: %s.\n"+
+		"Give the users of each such region their own file: mist authority issue-bootstrap --region REGION > bootstrap-REGION.pem\n", strings.Join(regionNames, ", "))
 }

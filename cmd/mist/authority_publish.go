@@ -67,7 +67,11 @@ func (a *authorityCommands) addPublication(publication authority.Publication, co
 			if err := signer.Publish(publication); err != nil {
 				return "", err
 			}
-			summary := signer.FormatSummary()
+			_, portalNames, err := signer.IssueBootstrap(nil, nil) // These portals are in the regions of the default file.
+			if err != nil {
+				return "", err
+			}
+			summary := signer.FormatSummary() + formatOmittedRegions(signer.ListOmittedRegions(portalNames))
 			if signer.NeedsRevocationList() {
 				summary += fmt.Sprintf("The topology omits revocations. Lighthouses without version %d of the list may admit no registration or call.\n"+
 					"Unless they have it, first run on a lighthouse's host: mist router submit %s\n",

@@ -55,7 +55,7 @@ func (a *Authority) IssueBootstrap(portalNames, regionNames []string) (contents 
 func (a *Authority) ListOmittedRegions(portalNames []string) (regionNames []string) {
 	network := a.getPublishedNetwork()
 	directory := network.GetDirectory()
-	if !directory.NeedsAllRegions() {
+	if directory.Revocations.GetOldestPortalVersion() <= 1 { // The file ends the portals of no earlier directory.
 		return nil
 	}
 	for _, region := range directory.Regions {

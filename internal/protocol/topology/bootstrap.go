@@ -16,7 +16,6 @@ const (
 // SelectBootstrapPortals returns the portals of the default bootstrap file. Its regions are spread evenly over the directory. It
 // also has each region with a home, whose new members may reach no other, and those whose portals have changed last. In each it lists
 // the first portal, which is already running, and the one that has changed last, which may replace blocked ones.
-// It has all regions if [Directory.NeedsAllRegions].
 func (c *DirectoryCache) SelectBootstrapPortals() (portals []RouterID) {
 	d, latest := c.Directory, map[GroupID]RouterID{}
 	isSelected, regionCount := map[GroupID]bool{}, min(len(d.Regions), bootstrapRegionCount)
@@ -30,7 +29,7 @@ func (c *DirectoryCache) SelectBootstrapPortals() (portals []RouterID) {
 		isSelected[d.Regions[index*len(d.Regions)/regionCount].ID] = true
 	}
 	for _, region := range d.Regions {
-		if _, hasHome := d.GetHome(Home(region.ID)); !hasHome && !isSelected[region.ID] && !d.NeedsAllRegions() || len(region.Portals) == 0 {
+		if _, hasHome := d.GetHome(Home(region.ID)); !hasHome && !isSelected[region.ID] || len(region.Portals) == 0 {
 			continue
 		}
 		first, second := region.Portals[0].ID, latest[region.ID]
@@ -41,10 +40,6 @@ func (c *DirectoryCache) SelectBootstrapPortals() (portals []RouterID) {
 	}
 	return slices.Compact(portals)
 }
-
-// NeedsAllRegions reports whether a bootstrap file of d ends the portals of some earlier directory. A phone that holds such a directory,
-// and is restricted to a region, then has only the file's portals of that region. It may have been off for any time.
-func (d *Directory) NeedsAllRegions() bool { return d.Revocations.GetOldestPortalVersion() > 1 }
 
 // NewBootstrap returns a bootstrap file with portals. It also names each region with a home, which an invitation may offer.
 func (d *Directory) NewBootstrap(portals []RouterID) *Bootstrap {
