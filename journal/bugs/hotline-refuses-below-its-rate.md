@@ -1,6 +1,6 @@
 # A hotline with busy operators refused most of 20 callers a second
 
-- **Found by** the fixer of [the lasting rush](hotline-rush-starves-operators.md) (a model), as a regression of that fix.
+- **Found by** the developer who fixed [the lasting rush](hotline-rush-starves-operators.md) (a model), as a regression of that fix.
 - **Symptom.** While ten operators took calls of 3 s, the hotline admitted 5 to 8 of 20 callers a second after its burst.
 - **Cause.** That load took 296 of the 300 frames of a quota window, so no threshold could both admit it and protect the operators. Each report and each caller of a full queue cost a claim, an ANSWER and a HANGUP_ACK.
   Rejections also shared the threshold of the admissions, so a small excess grew: a rejection takes up to two frames and more inbox requests.
