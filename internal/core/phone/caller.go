@@ -100,7 +100,7 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 	random := p.host.config.Random
 	var secret cancelSecret
 	random.Fill(secret[:])
-	peer, route := Caller{ID: attempt.Callee, Home: attempt.CalleeHome}, peerRoute{}
+	peer, route := Caller{ID: attempt.Callee, Home: attempt.CalleeHome}, inviteRoute{}
 	if attempt.Referral != nil {
 		var err error
 		if attempt.referral, route, err = p.parseReferral(attempt.Callee, attempt.Referral); err != nil {
@@ -126,7 +126,7 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 	invite := &outgoingInvite{
 		id: inviteID, secret: secret, dialTime: now, startTime: now, deadline: now.Add(attempt.Timeout), latestStartTime: clock.Never, yieldTime: clock.Never, isAdmittedWithWake: isAdmitted,
 	}
-	invite.peerRoute, invite.isHeld, invite.hidesSender = route, p.registration.holdsAttempts(), attempt.WithholdCallerID
+	invite.inviteRoute, invite.isHeld, invite.hidesSender = route, p.registration.holdsAttempts(), attempt.WithholdCallerID
 	// The callee may already distrust the signer of the registered certificate. The reload changes a copy, so that
 	// SetCertificate still registers the new one.
 	caller := p.config

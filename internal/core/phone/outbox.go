@@ -251,7 +251,7 @@ func (p *Phone) sendEnd(now clock.Time, via path, e *outgoingEnd) {
 	submission := signaling.Submission{Kind: signaling.KindInCall, Tag: e.tag, HidesSender: !e.isIdentityKnown, Body: e.body, IsFinal: via.flags.Has(wire.FlagRetransmission)}
 	changesRoute := p.shouldChangeEndRoute(now, e)
 	if changesRoute {
-		p.changeRoute(&e.peerRoute, &e.peer)
+		p.changeRoute(now, &e.peerRoute, &e.peer)
 	}
 	if e.isAddressedByIdentity || changesRoute {
 		p.sealEndBox(e)
@@ -337,6 +337,9 @@ func (p *Phone) readdressEnd(now clock.Time, e *outgoingEnd) {
 	case e.isAddressedByIdentity || e.hasReceipt:
 	case e.groupKey == (topology.GroupKey{}):
 		e.roundDeadline, e.isFirstRound = 0, false
+		if e.peer.ID != (identity.ID{}) {
+			p.refreshMovedBinding(now)
+		}
 	default:
 		e.isAddressedByIdentity = true
 		p.visit.probeDirectory(now) // A group drops a box for a retired key without a refusal.

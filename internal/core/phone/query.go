@@ -79,7 +79,7 @@ func (c *call) sendQuery(now clock.Time, via path) {
 	}
 	query.nextTime = now.Add(interval)
 	var route peerRoute
-	p.drawRoute(&route, &c.peer)
+	p.drawRoute(now, &route, &c.peer)
 	probe := c.session.sealRecord(nil, p.host.outbound[0][:], c.id, &record{kind: recordProbe})
 	attempt, inviteForm := Attempt{Callee: c.peer.ID, Description: probe, WithholdCallerID: c.isWithheld}, c.getInviteForm()
 	if c.side == SideCallee {
@@ -87,7 +87,7 @@ func (c *call) sendQuery(now clock.Time, via path) {
 	}
 	querySession, parts, ok := sealInvite(id, &attempt, &p.config, p.host.config.Random)
 	if !ok || !p.updateRoute(&route, &c.peer) {
-		return // The directory holds an invalid group key.
+		return // The directory holds an invalid group key, or no transit group is left.
 	}
 	query.session = querySession
 	message := body{form: inviteForm, id: id, fragment: fragment{index: 1, count: 1}, ciphertext: parts[0]}

@@ -8,10 +8,12 @@ import (
 	"github.com/flynn/noise"
 
 	"github.com/vanterra/mist/internal/core/phone/incoming"
+	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -123,27 +125,44 @@ func (p *Phone) listTransitGroups(referrer identity.ID, destination topology.Gro
 	return groups
 }
 
-// parseReferral returns the referral of referrer in encoded, and its route from the phone's home.
-func (p *Phone) parseReferral(referrer identity.ID, encoded []byte) (*referral, peerRoute, error) {
+// parseReferral returns the referral of referrer in encoded, and either its direct route or its transit routes.
+func (p *Phone) parseReferral(referrer identity.ID, encoded []byte) (*referral, inviteRoute, error) {
 	r := new(referral)
 	if !codec.Parse(encoded, func(c *codec.Codec) { r.transcode(c) }) {
-		return nil, peerRoute{}, ErrInvalidReferral
+		return nil, inviteRoute{}, ErrInvalidReferral
 	}
 	home, isListed := p.directory.GetHome(r.home)
 	if !isListed {
-		return nil, peerRoute{}, ErrInvalidReferral
+		return nil, inviteRoute{}, ErrInvalidReferral
 	}
 	destination, isListed := findGroupKey(home.Lighthouses, r.routes[0].groupKey.ID)
 	if isListed && r.home == p.GetHome() {
-		return r, r.routes[0], nil
+		return r, inviteRoute{peerRoute: r.routes[0]}, nil
 	}
 	isSameGroup := func(route peerRoute, key topology.GroupKey) bool { return route.groupKey.ID == key.ID }
 	if transits := r.routes[1:]; isListed && slices.EqualFunc(transits, p.listTransitGroups(referrer, destination.ID), isSameGroup) {
-		if index := slices.IndexFunc(transits, func(route peerRoute) bool { return !p.isOwnGroup(route.groupKey.ID) }); index >= 0 {
-			return r, transits[index], nil
+		if slices.ContainsFunc(transits, func(route peerRoute) bool { return !isSameGroup(route, p.getOwnLighthouseKey()) }) {
+			return r, inviteRoute{transitRoutes: transits}, nil
 		}
 	}
-	return nil, peerRoute{}, ErrInvalidReferral
+	return nil, inviteRoute{}, ErrInvalidReferral
+}
+
+// selectTransitRoute precedes the first transmission of an attempt, and reports false while that must wait for a new binding.
+// After a move of slots, the groups of the binding and of the directory can be those of both transitRoutes. Every phone whose
+// binding precedes the change waits, for up to timing.RouteTimeout, because the referrer could otherwise tell those groups from the delay.
+func (c *call) selectTransitRoute(now clock.Time) bool {
+	p, invite := c.phone, c.invite
+	if invite.transitRoutes == nil {
+		return true
+	}
+	index := slices.IndexFunc(invite.transitRoutes, func(route peerRoute) bool { return !p.isOwnGroup(route.groupKey.ID) })
+	if index < 0 || p.registration.resumption.isOutdated && now.Sub(invite.startTime) < timing.RouteTimeout {
+		p.registration.expediteRefresh(now)
+		return false
+	}
+	invite.peerRoute, invite.transitRoutes = invite.transitRoutes[index], nil
+	return true
 }
 
 // getReferredHandshakeID returns the part of id that both parties of a referral know. The blinded key binds their handshake to the rest.

@@ -119,7 +119,10 @@ func TestReferrerCannotTryEachGroupForTheCallersOwn(t *testing.T) {
 			if err == nil {
 				acceptedCount++
 				require.Equal(t, f.phone.listTransitGroups(referrer.PrivateKey.GetID(), 99), transits)
-				require.False(t, f.phone.isOwnGroup(route.groupKey.ID))
+				c := call{phone: &f.phone, invite: &outgoingInvite{inviteRoute: route}}
+				require.True(t, c.selectTransitRoute(f.now))
+				require.NotZero(t, c.invite.groupKey.ID)
+				require.False(t, f.phone.isOwnGroup(c.invite.groupKey.ID))
 			}
 		}
 	}

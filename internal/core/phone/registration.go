@@ -119,8 +119,7 @@ func (g *registration) scheduleRequest(startTime clock.Time) {
 
 // RefreshRegistration makes a registered phone emit another EventRegistered, with a current TURN credential.
 func (p *Phone) RefreshRegistration(now clock.Time) {
-	if p.registration.state == StateRegistered && p.registration.request == nil {
-		p.registration.scheduleRequest(now)
+	if p.registration.expediteRefresh(now) {
 		p.Advance(now)
 	}
 }
@@ -333,7 +332,7 @@ func (g *registration) adoptBinding(now clock.Time, reply *signaling.Registratio
 		g.login.startTime = now
 	}
 	wasUnreachable := !g.phone.visit.isReachable() || g.binding.spineGroup != r.route.spineGroup
-	hasNewKeys := g.binding.spineGeneration != r.route.spineGeneration || g.binding.lighthouseGeneration != r.route.lighthouseGeneration
+	hasNewKeys := g.binding.spineGeneration != r.route.spineGeneration || g.binding.lighthouseGeneration != r.route.lighthouseGeneration || g.binding.lighthouseGroup != r.route.lighthouseGroup
 	r.isCommitted, r.previous, g.binding, g.login.isSpineGroupCommitted = true, g.binding, r.route, true
 	r.timer = now.Add(g.phone.host.drawInterval(timing.FenceSchedule, 1))
 	g.version, g.heldVersion, g.tenure, g.login.isCommitted = reply.Version, reply.Version, reply.Tenure, true

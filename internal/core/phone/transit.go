@@ -30,7 +30,7 @@ type peerRoute struct {
 // updateRoute seals r again unless it fits the directory. It reports false, and leaves r unchanged, if that lacks a valid key.
 func (p *Phone) updateRoute(r *peerRoute, peer *Caller) bool {
 	if peer.Withheld { // The route is that of a referral.
-		return true
+		return r.groupKey.ID != 0
 	}
 	destination := getLighthouseKey(p.directory, peer.GetAddress())
 	isListed := r.groupKey == destination || slices.Contains(p.directory.Lighthouses, r.groupKey) && !p.isOwnGroup(r.groupKey.ID)
@@ -59,16 +59,16 @@ func (p *Phone) mayChangeRoute(peer *Caller) bool {
 }
 
 // changeRoute replaces the first group of r, which has not responded, if there is another. A zero r stands for the route of the peer's handle.
-func (p *Phone) changeRoute(r *peerRoute, peer *Caller) {
+func (p *Phone) changeRoute(now clock.Time, r *peerRoute, peer *Caller) {
 	failed := r.groupKey.ID
 	if failed == 0 {
 		failed = p.getDefaultFirstGroup(peer).ID
 	}
-	p.drawRoute(r, peer, failed)
+	p.drawRoute(now, r, peer, failed)
 }
 
 // drawRoute seals r for a random first group that is not excluded. It leaves r unchanged if there is none.
-func (p *Phone) drawRoute(r *peerRoute, peer *Caller, excluded ...topology.GroupID) {
+func (p *Phone) drawRoute(now clock.Time, r *peerRoute, peer *Caller, excluded ...topology.GroupID) {
 	destination := getLighthouseKey(p.directory, peer.GetAddress())
 	if !p.mayChangeRoute(peer) || p.isOwnGroup(destination.ID) {
 		return
@@ -76,7 +76,9 @@ func (p *Phone) drawRoute(r *peerRoute, peer *Caller, excluded ...topology.Group
 	if peer.Home != p.GetHome() {
 		excluded = append(excluded, destination.ID)
 	}
-	p.sealRoute(r, peer, p.selectFirstGroup(p.host.config.Random.Float64(), excluded...))
+	if !p.sealRoute(r, peer, p.selectFirstGroup(p.host.config.Random.Float64(), excluded...)) {
+		p.refreshMovedBinding(now)
+	}
 }
 
 func (p *Phone) sealRoute(r *peerRoute, peer *Caller, first topology.GroupKey) bool {
@@ -127,6 +129,8 @@ func (p *Phone) selectFirstGroup(position float64, excluded ...topology.GroupID)
 // inviteRoute is the peerRoute of an attempt, and its transmissions since the last receipt or change of route.
 type inviteRoute struct {
 	peerRoute
+	// transitRoutes holds those of a referral from another home, until selectTransitRoute sets peerRoute.
+	transitRoutes       []peerRoute
 	firstUnansweredTime clock.Time
 	unansweredCount     uint8
 }
@@ -137,7 +141,7 @@ func (c *call) routeInvite(now clock.Time) bool {
 	timeout := max(timing.RouteTimeout, 2*p.visit.estimate.getPathTimeout())
 	if r.unansweredCount >= minUnansweredCount && now.Sub(r.firstUnansweredTime) >= timeout && !c.session.isEstablished() && !c.invite.isRefused {
 		r.unansweredCount = 0
-		p.changeRoute(&r.peerRoute, &c.peer)
+		p.changeRoute(now, &r.peerRoute, &c.peer)
 	}
 	if r.unansweredCount == 0 {
 		r.firstUnansweredTime = now
@@ -146,14 +150,27 @@ func (c *call) routeInvite(now clock.Time) bool {
 	return p.updateRoute(&r.peerRoute, &c.peer)
 }
 
-// requestMissingRoute follows a failure of routeInvite. A binding from before a move of slots excludes a second group from
-// transit, which leaves none of two. Otherwise the directory lacks the callee's home or a valid key, which a newer one may list.
+// requestMissingRoute follows a failure of routeInvite. Unless the binding is the cause, the directory lacks the callee's home or a
+// valid key, which a newer one may list.
 func (p *Phone) requestMissingRoute(now clock.Time) {
-	if g := &p.registration; g.request == nil && g.binding.lighthouseGroup != p.getOwnLighthouseKey().ID {
-		g.scheduleRequest(now)
-	} else {
+	if !p.refreshMovedBinding(now) {
 		p.visit.probeDirectory(now)
 	}
+}
+
+// refreshMovedBinding follows a failure to find a first group, and reports whether it has scheduled a request. A binding from before
+// a move of slots excludes a second group from transit, which may have been the last one.
+func (p *Phone) refreshMovedBinding(now clock.Time) bool {
+	return p.registration.binding.lighthouseGroup != p.getOwnLighthouseKey().ID && p.registration.expediteRefresh(now)
+}
+
+// expediteRefresh schedules a request at now, and reports true, if the phone is registered and has none in progress.
+func (g *registration) expediteRefresh(now clock.Time) bool {
+	isIdle := g.state == StateRegistered && g.request == nil
+	if isIdle {
+		g.scheduleRequest(now)
+	}
+	return isIdle
 }
 
 // shouldChangeEndRoute reports whether a transmission of e goes by identity through another group. Every second one keeps

@@ -26,6 +26,8 @@ func (c *call) transmit(now clock.Time) {
 		c.timer = clock.Never
 	case c.state == stateInviting && !c.invite.wasSent && c.phone.calls.isClaimingFrom(c.peer.ID, c.isWithheld):
 		c.timer, c.invite.receiptTime = now.Add(timing.InviteSchedule[0]), now
+	case c.state == stateInviting && !c.selectTransitRoute(now):
+		c.timer = now.Add(timing.InviteSchedule[0])
 	case c.state == stateInviting:
 		c.leavesHome = visit.isAtHome() && c.peer.Home != c.phone.GetHome()
 		via := visit.startInviteTransmission(now, &c.retransmitter, usable, c.invite.startTime)
