@@ -84,14 +84,16 @@ func (p *Phone) drawRepairTime(now, startTime clock.Time) clock.Time {
 }
 
 // resumeCallsAfterRepair schedules the messages of the calls that the cut has stopped, which are all if wasAwaitingRepair is set.
+// They are also all away from home, where isPeerBeyondCut holds for every peer, even while one portal already works.
 func (p *Phone) resumeCallsAfterRepair(now clock.Time, wasAwaitingRepair bool) {
+	includesOwnHome := wasAwaitingRepair || !p.visit.isAtHome()
 	var pacer probePacer
 	for _, c := range p.calls.entries {
-		if c.isActive() && (wasAwaitingRepair || c.peer.Home != p.GetHome()) {
+		if c.isActive() && (includesOwnHome || c.peer.Home != p.GetHome()) {
 			c.resumeAfterRepair(now, &pacer)
 		}
 	}
-	p.resumeEndsAfterRepair(now, wasAwaitingRepair)
+	p.resumeEndsAfterRepair(now, includesOwnHome)
 }
 
 // resumeAfterRepair delays only a probe, or the messages for a silent peer. A user waits for any other, and an offer has a timeout.
@@ -144,9 +146,9 @@ func (v *portalConnections) mayHaveMissedRetirement(now clock.Time) bool {
 
 // resumeEndsAfterRepair starts a new round for each end that has no receipt. It delays only the CANCEL of an attempt without a response,
 // because any other peer stays busy until the end arrives.
-func (p *Phone) resumeEndsAfterRepair(now clock.Time, wasAwaitingRepair bool) {
+func (p *Phone) resumeEndsAfterRepair(now clock.Time, includesOwnHome bool) {
 	for _, e := range p.outbox.entries {
-		isWithinHome := !wasAwaitingRepair && e.kind != 0 && e.peer.Home == p.GetHome()
+		isWithinHome := !includesOwnHome && e.kind != 0 && e.peer.Home == p.GetHome()
 		if e.hasReceipt || isWithinHome || !e.isTransmitting() && (e.isSpeculative || p.visit.isEndCutOff(e)) {
 			continue
 		}
