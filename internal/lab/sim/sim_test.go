@@ -261,9 +261,11 @@ func listCalls(t *testing.T, path, kind string) (calls []uint64) {
 
 func TestEachFloodReachesItsDefense(t *testing.T) {
 	t.Parallel()
-	for kind, reason := range map[string]string{
-		workload.FloodInvite: "attachment_quota", workload.FloodInCall: "attachment_quota", workload.FloodRegister: "attachment_quota",
-		workload.FloodGarbage: "unknown_attachment", workload.FloodHandshake: "cookie_required",
+	for kind, reasons := range map[string][]string{
+		workload.FloodInvite: {"attachment_quota"}, workload.FloodInCall: {"attachment_quota"}, workload.FloodRegister: {"attachment_quota"},
+		workload.FloodGarbage: {"unknown_attachment"},
+		// A portal that lacks CPU time refuses the handshakes before they use up its quota. Package flood tests that quota in virtual time.
+		workload.FloodHandshake: {"cookie_required", "handshake_overload"},
 	} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
@@ -280,7 +282,9 @@ per_second = 2000`, kind)))
 			for _, portal := range routers.ListRouters(topology.Portal) {
 				report, err := portal.FetchStatus(t.Context()) // Its counts are exact, unlike those of /metrics.
 				require.NoError(t, err)
-				count += report.Metrics[`mist_drops_total{reason="`+reason+`"}`] + report.Metrics[`mist_refusals_total{reason="`+reason+`"}`]
+				for _, reason := range reasons {
+					count += report.Metrics[`mist_drops_total{reason="`+reason+`"}`] + report.Metrics[`mist_refusals_total{reason="`+reason+`"}`]
+				}
 			}
 			require.Positive(t, count)
 		})

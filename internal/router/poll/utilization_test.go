@@ -31,6 +31,15 @@ func TestRouterDetectsItsOwnNiceValue(t *testing.T) {
 	require.True(t, isNiced())
 }
 
+// readCPUTime returns the CPU time that the process has used.
+func readCPUTime(t *testing.T, processID int) time.Duration {
+	t.Helper()
+	const schedulerClock = 2 // CPUCLOCK_SCHED, in the encoding of clock_getcpuclockid(3).
+	var cpuTime unix.Timespec
+	require.NoError(t, unix.ClockGettime(^int32(processID)<<3|schedulerClock, &cpuTime))
+	return time.Duration(cpuTime.Nano())
+}
+
 func TestTaskWithTheIdlePolicyCountsAsIdle(t *testing.T) {
 	knownissue.ExpectFailure(t, "the CPU counts as full", func(t *testing.T) {
 		runtime.LockOSThread() // The meter and the child process use this thread's affinity.
@@ -52,7 +61,10 @@ func TestTaskWithTheIdlePolicyCountsAsIdle(t *testing.T) {
 		meter, err := NewCPUMeter()
 		require.NoError(t, err)
 		defer meter.Close()
+		startTime, startCPUTime := time.Now(), readCPUTime(t, job.Process.Pid)
 		time.Sleep(300 * time.Millisecond) // The kernel counts in ticks of 10 ms.
-		require.Less(t, meter.ReadUtilization(), 0.5, "the CPU counts as full")
+		jobShare := (readCPUTime(t, job.Process.Pid) - startCPUTime).Seconds() / time.Since(startTime).Seconds()
+		// On an otherwise idle CPU, jobShare is 1. Niced tasks lower it as much as the utilization, so they cannot satisfy this.
+		require.Greater(t, jobShare-meter.ReadUtilization(), 0.5, "the CPU counts as full, with jobShare %.2f", jobShare)
 	})
 }
