@@ -21,6 +21,14 @@ The test caused its own failure, but the product had the same race: it lists not
 ## Fix
 
 Pages and the service worker make each call under one Web Lock, which the tests take too. A frozen page keeps its locks, so a waiter steals this one after 2 s.
-Without the lock, `TestNotificationSurvivesConcurrentListing` lost 5 of 10.
+Without the lock, a test lost 5 of 10.
 
 The service worker also forgot a caller only after it had shown the missed call. A redial in that interval counted as already shown, and rang only at its next invite. It now forgets the caller first.
+
+## What remains
+
+That test later lost one notification despite the lock. With 6 to 9 browsers on 2 or 3 CPUs, the phone's code lost 1 of about 9,000. Its log shows no overlapping call, no stolen lock and no call by the page.
+A plain loop that shows, lists and closes, one call at a time, lost 1 of 45,000. Both losses were in their browser's first minute. The cause is therefore in Chromium, and was not found.
+
+The phone does not show a missing notification again, because it cannot tell one from a notification that its user has dismissed.
+`TestListingOfNotificationsNeverOverlapsShowingOne` replaces the test. It counts overlapping calls, which the phone controls, and so fails at the first one, even if Chromium loses nothing.

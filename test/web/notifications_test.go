@@ -21,27 +21,41 @@ func (t *target) importModule(name, path string) {
 	t.call("Runtime.evaluate", object{"expression": string(result.OutputFiles[0].Contents)})
 }
 
-func TestNotificationSurvivesConcurrentListing(t *testing.T) {
+// Chromium loses a notification that is listed while it is being shown. It also rarely loses one by itself, so the test counts the overlapping calls, and not the losses.
+func TestListingOfNotificationsNeverOverlapsShowingOne(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, networkOptions{})
 	device := n.startHandset()
 	n.join(device.browser, "Bob").waitForPushState("enabled")
 	worker := device.attachServiceWorker()
 	worker.importModule("source", "web/src/notifications.ts")
-	require.Zero(t, evaluate[int](worker, `(async () => {
-		self.notifications = new source.Notifications(registration);
-		let lostCount = 0;
+	counts := evaluate[map[string]int](worker, `(async () => {
+		const counts = { shown: 0, overlapping: 0 }, observed = {};
+		let pendingCount = 0;
+		for (const name of ["showNotification", "getNotifications"]) {
+			observed[name] = (...values) => {
+				if (pendingCount++ > 0) counts.overlapping++;
+				if (name === "showNotification") counts.shown++;
+				return registration[name](...values).finally(() => pendingCount--);
+			};
+		}
+		// On a slow machine, the lock would be stolen from a context that is not frozen.
+		const { timeout } = AbortSignal;
+		AbortSignal.timeout = () => new AbortController().signal;
+		self.notifications = new source.Notifications(observed);
+		const other = new source.Notifications(observed);
 		for (let round = 0; round < 10; round++) {
 			let isShown = false;
-			const listing = (async () => { while (!isShown) await notifications.isAnyShown(); })();
+			const listing = (async () => { while (!isShown) await Promise.all([other.isAnyShown(), other.close("missed")]); })();
 			await notifications.showPossibleCall();
 			isShown = true;
 			await listing;
-			if (!(await notifications.isAnyShown())) lostCount++;
 			await notifications.close();
 		}
-		return lostCount;
-	})()`))
+		AbortSignal.timeout = timeout;
+		return counts;
+	})()`)
+	require.Equal(t, map[string]int{"shown": 10, "overlapping": 0}, counts)
 
 	// A frozen page never releases its lock.
 	evaluate[bool](worker, `new Promise((resolve) => navigator.locks.request("notifications", () => new Promise(() => resolve(true))).catch(() => {}))
