@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/lab/cluster"
@@ -66,11 +67,17 @@ func TestBurstOfCallersWithLargeOffersIsAdmitted(t *testing.T) {
 		f.serve()
 		f.setState(client.OperatorPaused, operators...)
 		rand.Read(offer)
-		var calls []*client.Call
-		for _, caller := range callers {
-			calls = append(calls, f.dial(caller, string(offer), client.DialOptions{Timeout: 20 * time.Second}))
-			<-time.After(5 * time.Millisecond)
+		// The hotline admits callers who are 80 ms apart, so a slow machine must not add its delays up.
+		var dialing errgroup.Group
+		calls := make([]*client.Call, len(callers))
+		for index, caller := range callers {
+			dialing.Go(func() (err error) {
+				<-time.After(time.Duration(index) * 5 * time.Millisecond)
+				calls[index], err = caller.Dial(t.Context(), f.address, offer, client.DialOptions{Timeout: 20 * time.Second})
+				return err
+			})
 		}
+		require.NoError(t, dialing.Wait())
 		for _, call := range calls {
 			require.Positive(t, waitForFirstStatus(call).Position, "a caller has no position")
 		}

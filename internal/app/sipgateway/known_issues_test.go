@@ -1,6 +1,7 @@
 package sipgateway_test
 
 import (
+	"net"
 	"syscall"
 	"testing"
 	"time"
@@ -11,14 +12,30 @@ import (
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/testutil/knownissue"
+	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
+
+// waitForQueuedInvite returns when the next datagram of the socket is an INVITE, which it leaves unread. It discards any other.
+func (s *softphone) waitForQueuedInvite() {
+	s.t.Helper()
+	require.NoError(s.t, s.socket.SetReadDeadline(time.Now().Add(localphonetest.Timeout)))
+	socket, err := s.socket.(*net.UDPConn).SyscallConn()
+	require.NoError(s.t, err)
+	require.NoError(s.t, socket.Read(func(descriptor uintptr) bool {
+		for prefix := make([]byte, len(sip.INVITE)); ; _, _ = syscall.Read(int(descriptor), prefix) {
+			if _, _, err := syscall.Recvfrom(int(descriptor), prefix, syscall.MSG_PEEK); err != nil || string(prefix) == string(sip.INVITE) {
+				return err == nil
+			}
+		}
+	}))
+}
 
 func TestStalledSoftphoneReadsNoInviteOfAnEndedCall(t *testing.T) {
 	t.Parallel()
 	knownissue.ExpectFailure(t, "the socket holds an INVITE", func(t *testing.T) {
 		s, peer := startRegisteredSoftphone(t)
 		call := dial(t, peer, s, client.DialOptions{})
-		s.log.waitForText(t, "incoming call")
+		s.waitForQueuedInvite()
 		require.NoError(t, call.Cancel())
 		s.log.waitForText(t, "call ended")
 		require.False(t, s.receivesRequest(time.Second, (*sip.Request).IsInvite), "the socket holds an INVITE")
@@ -65,7 +82,8 @@ func TestSoftphoneThatReturnsLateWithoutARegistrationRings(t *testing.T) {
 		s, peer := startRegisteredSoftphone(t)
 		dial(t, peer, s, client.DialOptions{})
 		s.expectInvite()
-		require.False(t, s.receivesRequest(timing.SIPTransactionTimeout+time.Second, (*sip.Request).IsCancel))
+		// On a slow machine, the transaction's last retransmission can arrive seconds late.
+		require.False(t, s.receivesRequest(timing.SIPTransactionTimeout+5*time.Second, (*sip.Request).IsCancel))
 		require.True(t, s.receivesRequest(timing.SIPProbeInterval, (*sip.Request).IsInvite), "the INVITE is not retransmitted")
 	})
 }
