@@ -51,6 +51,7 @@ Every developer, tester and reviewer that an entry mentions is a language model.
 - [The uplink of a country in crisis](uplink-ledger.md)
 - [Operating regional homes](operating-homes.md)
 - [The storm after a cut](cut-storm.md)
+- [The overflow after a repair](overflow-after-a-repair.md)
 
 ## Privacy
 
@@ -70,6 +71,8 @@ Every developer, tester and reviewer that an entry mentions is a language model.
 - [Cryptography that leaves nothing on the heap](heap-free-cryptography.md)
 - [What a router process may print and keep](router-process.md)
 - [Why a lost hang-up stays late, and a gap ends a waiting call](late-ends-and-gaps.md)
+- [Validating the entries of a half-full table leaks, and was removed](validation.md)
+- [Why a late return and a flood of records stay open](unended-calls-and-floods.md)
 
 ## Phones and calls
 
@@ -84,6 +87,7 @@ Every developer, tester and reviewer that an entry mentions is a language model.
 - [When and how a phone retransmits](phone-retransmission.md)
 - [Repeating a message where a roam or a crash lost it](redelivery.md)
 - [Long descriptions on thin links, and lean bodies](fragments.md)
+- [Calls to a phone on a thin link](thin-links.md)
 - [What a phone keeps about a call, and for how long](phone-call-state.md)
 - [Ringing for an attempt that starts just after a login](age-query.md)
 - [Results that are true, and blocking that holds](call-outcomes.md)
@@ -158,6 +162,7 @@ Every developer, tester and reviewer that an entry mentions is a language model.
 - [Choosing a push gateway](choosing-a-gateway.md)
 - [The cost of a push](cost-of-a-push.md)
 - [The crisis with a cut and slow machines](crisis-with-slow-machines.md)
+- [The ninth keeps its 99%, and the full size does not](crisis-at-full-size.md)
 - [Headroom on a leader's thread](leader-headroom.md)
 - [Prompt admission](prompt-admission.md)
 
@@ -236,7 +241,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A call to a suspending phone waited with the logins](bugs/call-waited-with-the-logins.md)
 - [With SDES, a callback's member did not hear the operator](bugs/callback-with-sdes-is-silent.md)
 - [An awake callee dropped the invites of a new signer](bugs/callee-lacks-new-signer.md)
-- [Open: the callee's probe finds a lost hang-up after more than 60 s](bugs/callee-probe-exceeds-hangup-timeout.md)
+- [The callee's probe found a lost hang-up after more than 60 s](bugs/callee-probe-exceeds-hangup-timeout.md)
 - [A callee rang for a minute after its caller had restarted](bugs/callee-rings-after-caller-restart.md)
 - [A caller was not told that the ringing softphone had left](bugs/caller-not-told-of-softphone-exit.md)
 - [A lighthouse's window of recent callers dated its first call](bugs/caller-window-dates-call.md)
@@ -269,10 +274,10 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A damaged `issuer.db` crashed `serve` and `recover`](bugs/damaged-issuer-database.md)
 - [One damaged bit in `issuer.db` could exhaust memory or the disk](bugs/damaged-issuer-page-sizes.md)
 - [After a group lost all disks, its online phones could not call](bugs/data-loss-blocks-outgoing-calls.md)
-- [An awake phone lost its push subscription with its group's data (partly open)](bugs/data-loss-drops-subscription.md)
+- [An awake phone lost its push subscription with its group's data](bugs/data-loss-drops-subscription.md)
 - [A hotline never skipped an operator whose softphone had crashed](bugs/dead-softphone-is-not-skipped.md)
 - [A call that had rung woke the phone 100 s later](bugs/decided-call-causes-final-push.md)
-- [The default bootstrap file locked out a restricted phone](bugs/default-file-locked-out-restricted-phones.md)
+- [The default bootstrap file locks out a restricted phone (open)](bugs/default-file-locked-out-restricted-phones.md)
 - [A `VerdictDefer` during a claim rang the call or ended it](bugs/deferral-during-claim.md)
 - [A waiting caller that was deferred and then ignored caused a second push](bugs/deferred-caller-pushes-twice.md)
 - [A displaced device reported a call that its successor had acknowledged](bugs/deferred-report-outlasts-takeover.md)
@@ -282,6 +287,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [Calls waited for a phone's own delay after a repair](bugs/delays-after-a-repair.md)
 - [Outsiders could fill a portal; open: members can crowd out a callee's invites](bugs/denial-of-service.md)
 - [A relay with a detour reported that it reached no spine](bugs/detour-counts-as-isolation.md)
+- [`Dial` blocked after a `Suspend` with an unconfirmed hang-up](bugs/dial-blocks-during-a-renewal.md)
 - [Dial blocked while a sleeping phone's Login was pending](bugs/dial-blocks-during-login.md)
 - [`Dial` blocked, and its attempt could not be cancelled](bugs/dial-blocks-without-a-call.md)
 - [`Dial` failed while an online phone handled a push](bugs/dial-fails-during-wake.md)
@@ -303,7 +309,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [encrypt beside another command replaced the contacts with zeros](bugs/encrypt-zeroes-concurrent-record.md)
 - [The end of a call was sent once, or refused as a new call](bugs/end-had-one-chance.md)
 - [A move of slots lost a confirmed hang-up, a CANCEL or a record](bugs/end-lost-in-move.md)
-- [Open: the end of a call can arrive late, without its reason, or only at the next login](bugs/end-of-call-arrives-late.md)
+- [Open: the end of a call can arrive late, or only at the next login](bugs/end-of-call-arrives-late.md)
 - [An end record stayed in the inbox of a running phone](bugs/end-record-is-acknowledged-once.md)
 - [An ended attempt rang at a later wake](bugs/ended-attempt-rings.md)
 - [A suspension just after a call caused a push for that call](bugs/ended-call-causes-push.md)
@@ -348,7 +354,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A cluster test failed now and then at its start](bugs/generated-sources-fail-test-build.md)
 - [A missed call was never reported if its caller was gone during a paused claim](bugs/gone-strands-paused-claim.md)
 - [A grant expired behind copies of its own invite](bugs/grant-expires-behind-invite-copies.md)
-- [Open: a group's outage marks its phones at a portal](bugs/group-outage-marks-phones.md)
+- [A group's outage marks its phones at a portal](bugs/group-outage-marks-phones.md)
 - [A record that repairs handles understated the age of its call's attempt](bugs/handle-repair-understates-age.md)
 - [The round trip of a handshake marked a new attachment's repair policy](bugs/handshake-marks-repair-policy.md)
 - [A hang-up was lost if its sender closed, and late after an outage](bugs/hangup-lost-after-close.md)
@@ -385,8 +391,10 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [Receipts of callback requests used up a hotline's admission](bugs/hotline-receipts-use-up-admission.md)
 - [A hotline with busy operators refused most of 20 callers a second](bugs/hotline-refuses-below-its-rate.md)
 - [A rejected callback rang again](bugs/hotline-rejected-callback-rings-again.md)
+- [A rejected caller waited four minutes beside a free operator](bugs/hotline-rejection-lasts-twice.md)
 - [A repeated callback request shared the fate of the earlier one](bugs/hotline-repeated-callback-lost.md)
 - [A returning instance reverted a sign-in, and expelled waiting callers](bugs/hotline-returning-instance-reverts-state.md)
+- [A rush refused the members who answered their callbacks](bugs/hotline-rush-refuses-answered-callbacks.md)
 - [A lasting rush starved a hotline's operators and its standby](bugs/hotline-rush-starves-operators.md)
 - [An operator who suspended during an outage of the hotline stayed busy](bugs/hotline-sleeping-operator-stays-busy.md)
 - [A standby displaced a healthy instance](bugs/hotline-standby-displaces-healthy-instance.md)
@@ -421,6 +429,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A phone that was killed during its wake lost the call](bugs/kill-during-wake-loses-call.md)
 - [The wake of a killed phone left two attachments with one address](bugs/killed-phone-leaves-attachments.md)
 - [A second kill lost the missed call](bugs/killed-phone-loses-call.md)
+- [A lagging portal paused a visitor's hang-up after a repair](bugs/lagging-portal-paused-a-hangup.md)
 - [The media relay truncated large RTP packets](bugs/large-rtp-packet-truncated.md)
 - [A late ACK moved a dialog back to its closed connection](bugs/late-ack-moves-dialog-back.md)
 - [`MistCallsFail` fired after 4.6 minutes instead of 3](bugs/late-calls-fail-alert.md)
@@ -455,6 +464,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [The logins of a storm overflowed a nearly full uplink](bugs/logins-overflowed-the-uplink.md)
 - [`Logout` sent no hang-up during a resume or an outage](bugs/logout-during-resume-or-outage.md)
 - [`mist phone` acknowledged calls that it had not shown](bugs/logout-erases-missed-calls.md)
+- [A logout or a signal hid a script's failed takeover](bugs/logout-hides-failed-takeover.md)
 - [After a move of slots, a moved phone's long answers never arrived](bugs/long-answer-after-a-move.md)
 - [A long invite that crossed a suspension never rang](bugs/long-invite-crosses-suspension.md)
 - [A killed phone did not show an abandoned long invite](bugs/long-invite-to-killed-phone.md)
@@ -543,7 +553,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [Adding the issuer again revived its revoked key](bugs/readded-issuer-revives-key.md)
 - [Adding push gateways or TURN servers again revived their secret](bugs/readded-service-revives-secret.md)
 - [All members were ready while a demotion still held](bugs/ready-during-a-demotion.md)
-- [A region that was rebuilt during a cut refused updates](bugs/rebuilt-region-refused-updates.md)
+- [A region that was rebuilt during a cut refuses updates (open)](bugs/rebuilt-region-refused-updates.md)
 - [An end was lost if it went by identity while its recipient's binding was lost](bugs/receipt-by-identity-loses-end.md)
 - [A lighthouse confirmed a hang-up that it could not deliver](bugs/receipt-without-a-spine.md)
 - [A pushed call got no record after a partition of its leader](bugs/record-lost-after-partition.md)
@@ -561,10 +571,12 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A caller who had redialed caused no push](bugs/redial-gets-no-push.md)
 - [A redial of a hidden call showed the caller's name](bugs/redial-shows-hidden-caller.md)
 - [A device that returned from a long outage missed its takeover](bugs/redirect-after-outage-hides-takeover.md)
+- [After a move of slots, a hotline's caller waited beside free operators](bugs/referral-after-a-move.md)
 - [A group could not open the refreshes of a referred phone](bugs/refresh-after-referral.md)
 - [A phone kept a binding whose handle had a wrong epoch](bugs/refresh-keeps-unusable-handle.md)
 - [A caller got declined while its callee's other device rang](bugs/refusal-after-another-ring.md)
 - [A caller forgot an attempt that was refused after a roam](bugs/refusal-after-roam-forgets-attempt.md)
+- [The refusals of a wake's registration marked its attachment during a cut](bugs/refusals-in-a-cut-mark-callee.md)
 - [A caller whose age report was refused got `timed_out`, not `busy`](bugs/refused-age-report-gives-timeout.md)
 - [The callee of a refused attempt waited without end](bugs/refused-attempt-strands-callee.md)
 - [After a refused revocation list, each rejoin of a lighthouse took 15 s](bugs/refused-list-delays-rejoin.md)
@@ -595,6 +607,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A call outlasted the restart of a softphone that does not register](bugs/restarted-softphone-keeps-call.md)
 - [A restored binding returned to an earlier tenure](bugs/restoration-lowers-tenure.md)
 - [A group restored displaced devices before its tombstones were back](bugs/restoration-precedes-tombstones.md)
+- [A sleeping phone's saved hang-up never arrived after a key rotation](bugs/restored-end-suppresses-gone.md)
 - [A restored profile showed a missed call again](bugs/restored-profile-repeats-missed-call.md)
 - [A restricted phone that had lost its portals searched every region](bugs/restricted-phone-failed-open.md)
 - [After a loss of all disks, a `Resume` displaced the device that was logged in](bugs/resume-displaces-after-loss.md)
@@ -646,6 +659,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A short call to a suspended phone got no push after a restart or a partition](bugs/short-call-gets-no-push.md)
 - [A suspension's short lease showed a callee on a slow link](bugs/short-lease-marks-slow-callee.md)
 - [An outage of 7 to 9 s ended a call that had not rung yet](bugs/short-outage-ends-deferred-ring.md)
+- [A short wake that ended by a second kill left two attachments](bugs/short-wake-keeps-predecessor.md)
 - [Control-C did not end a command that read standard input](bugs/signal-ignored-during-input.md)
 - [A silent caller's mark lasted for up to 16 s](bugs/silent-caller-mark-lasts-too-long.md)
 - [The return to a wake's first portals delayed the ring if they stayed silent](bugs/silent-first-portals-delay-ring.md)
@@ -662,6 +676,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [Slow disks made a group refuse calls](bugs/slow-disks-refuse-calls.md)
 - [One slow push gateway made its lighthouses refuse half of all calls](bugs/slow-gateway-refuses-calls.md)
 - [Frames took a path of seconds instead of a detour](bugs/slow-path-preferred-to-detour.md)
+- [A wake with a slow radio replaced a failed portal late](bugs/slow-radio-delays-replacement.md)
 - [A `Resume` that timed out behind a slow write did not wake the phone](bugs/slow-write-cancels-wake.md)
 - [With one group at each level, single restarts lost held invites](bugs/small-network-loses-held-call.md)
 - [A snapshot on a slow link never ended](bugs/snapshot-never-ends.md)
@@ -749,6 +764,8 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A cancelled download counted as a backup](bugs/web-cancelled-backup-counts.md)
 - [The web phone said that someone may be calling although no push had arrived](bugs/web-false-possible-call.md)
 - [A tab that froze during a write blocked the other tabs for 60 s](bugs/web-frozen-write-blocks-tabs.md)
+- [A lock or a closed page withdrew a callback request](bugs/web-interruption-withdraws-callback.md)
+- [A delayed erasure removed the service worker of a new identity](bugs/web-late-erasure-removes-service-worker.md)
 - [The lock and the erasure missed a tab whose storage was deleted](bugs/web-lock-misses-separated-tab.md)
 - [A call in the web phone stayed silent after the loss of its microphone](bugs/web-microphone-ends.md)
 - [Three races in the web phone](bugs/web-phone-races.md)
