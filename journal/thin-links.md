@@ -63,6 +63,24 @@ A further 96 wakes at 10 kbit/s had one such attachment. Frames still followed t
 - **Measuring a full packet again once a keepalive takes 70 ms longer than that did** made a call ring in time on a link that had become thin, with 12 of 12 seeds.
   The phone compares that sample with the shortest round trip of its visit. By that rule, a fast link with a passing queue or a sleeping radio would count as thin until the next roam, and such links are far more common.
 
+## A late cancellation
+
+An independent tester of the second fix (a model) found a regression on real processes, at 10 to 12 kbit/s with a round trip of 0.3 s and a queue of 4 s. After a first wake, 30 of 132 callees rang for about 14 s after the cancellation.
+None of 40 had done so before that fix. One packet trace suggests the cause: the second attachment now survives, so both portals' copies fill the queue, which drops the CANCEL.
+
+The fix was kept, because of these first wakes in virtual time. They had six portals, round trips of 60, 140 and 300 ms, a queue of 16 KB, a description of 700 bytes and eight seeds. Each caller cancelled at the ring.
+
+| Result | Before the second fix | After |
+| --- | --- | --- |
+| 10 and 12 kbit/s: the ring took over 20 s, or did not start in 30 s | 24 of 48 | 0 of 48 |
+| 10 and 12 kbit/s: a portal had another attachment than those in use 10 s after the cancellation | 24 of the 40 that rang | 3 of 48 |
+| 10 and 12 kbit/s: the ring lasted for over 10 s after the cancellation | 15 of the 40 that rang | 16 of 48 |
+| 6 kbit/s: the ring did not start in 30 s | 24 of 24 | 0 of 24 |
+| 6 kbit/s: the ring lasted for over 10 s after the cancellation, and a portal had another attachment | none rang | 24 of 24, for 38 to 59 s |
+
+A revert would bring back a leak and calls that never ring. No other fix was tried. More copies of a CANCEL would load every congested link, and fewer copies after a late response had made other calls late.
+The simulator's longer queue shows the late cancellation at 60 ms and not at 0.3 s, so the tests reproduce the symptom, but not the tester's exact case.
+
 ## What remains
 
 At 10 kbit/s, a wake cannot return to its first handshakes if it has repeated them at the same portals, which then erase the first attachments. It would have to receive by one session while it waits for the next.

@@ -50,7 +50,7 @@ func requireNoTraceOfADelayedHandshake(t *testing.T, lossDuration time.Duration)
 	suspendPhone(t, network, bob)
 	network.Run(traceLifetime)
 	var firstTime time.Duration
-	network.Drop(isAbandon, func(*simnet.Message) bool {
+	loss := network.Drop(isAbandon, func(*simnet.Message) bool {
 		firstTime = cmp.Or(firstTime, network.GetTime())
 		return network.GetTime()-firstTime < lossDuration
 	})
@@ -59,6 +59,7 @@ func requireNoTraceOfADelayedHandshake(t *testing.T, lossDuration time.Duration)
 	require.NoError(t, call.Cancel())
 	network.Schedule(3*time.Second, radio.Release)
 	network.Run(traceLifetime)
+	require.Equal(t, lossDuration > 0, loss.HasMatched(), "whether an abandon was dropped with a lossDuration of %s", lossDuration)
 	requireOnlyUsedAttachments(t, network, bob)
 }
 

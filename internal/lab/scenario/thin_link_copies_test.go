@@ -118,6 +118,34 @@ func TestCallRingsSoonAfterAShortGapOfTheDownlink(t *testing.T) {
 	}
 }
 
+// requirePromptCancel cancels, at its ring, a call to a phone whose link has fallen to bitRate since its suspension.
+func requirePromptCancel(t *testing.T, roundTrip time.Duration, bitRate float64) {
+	t.Helper()
+	network, alice, bob := startSixPortalPair(t, roundTrip, 0)
+	suspendPhone(t, network, bob)
+	bob.BitRate = bitRate
+	network.Run(traceLifetime)
+	call := startCall(t, alice, bob, simnet.CallOptions{DescriptionSize: 700, Timeout: time.Minute})
+	require.True(t, network.RunUntil(call.HasRung, 5*time.Second), "the call is late")
+	require.NoError(t, call.Cancel())
+	require.True(t, network.RunUntil(call.HasEnded, 10*time.Second), "the callee still rings 10 s after the cancellation")
+}
+
+func TestCancelEndsTheRingOfAFirstWakeAtTwentyKilobitsPromptly(t *testing.T) {
+	t.Parallel()
+	requirePromptCancel(t, 60*time.Millisecond, 20_000)
+}
+
+func TestCancelEndsTheRingOfAFirstWakeAtTenKilobitsPromptly(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the callee still rings", func(t *testing.T) { requirePromptCancel(t, 60*time.Millisecond, 10_000) })
+}
+
+func TestCancelEndsTheRingOfAFirstWakeAtSixKilobitsPromptly(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the callee still rings", func(t *testing.T) { requirePromptCancel(t, 300*time.Millisecond, 6000) })
+}
+
 func TestCalledPhoneAtSixKilobitsSuspendsInTime(t *testing.T) {
 	t.Parallel()
 	knownissue.ExpectFailure(t, "the suspension is late", func(t *testing.T) {
@@ -127,13 +155,10 @@ func TestCalledPhoneAtSixKilobitsSuspendsInTime(t *testing.T) {
 		network.Run(traceLifetime)
 		call := alice.Call(bob)
 		deadline := network.GetTime() + 30*time.Second
-		network.RunUntil(call.HasRung, 10*time.Second)
+		require.True(t, network.RunUntil(call.HasRung, 10*time.Second), "the call is late")
 		require.NoError(t, call.Cancel())
-		require.True(t, network.RunUntil(bob.IsRegistered, deadline-network.GetTime()), "the suspension is late")
-		for bob.StartSuspension() != nil { // The cancellation has not arrived yet.
-			require.Less(t, network.GetTime(), deadline, "the suspension is late")
-			network.Run(100 * time.Millisecond)
-		}
+		require.NoError(t, call.Reject()) // The CANCEL is late on this link, and a call in progress prevents the suspension.
+		require.NoError(t, bob.StartSuspension())
 		require.True(t, network.RunUntil(bob.IsSuspended, deadline-network.GetTime()), "the suspension is late")
 	})
 }
