@@ -28,6 +28,12 @@ type outageState struct {
 
 func (o *outageState) followsOutage() bool { return o.remainingRefreshCount > 0 }
 
+// overflowsAfterOutage reports whether the link follows an outage, and its path does not deliver what it sends. A delay alone
+// does not show that, because the queue may belong to another flow.
+func (r *recovery) overflowsAfterOutage() bool {
+	return r.followsOutage() && (r.congestion.isCongested() || r.congestion.isOverloaded())
+}
+
 // refreshOutage must be called for each refresh. It erases retransmissionTime, which is that of a frame.
 func (o *outageState) refreshOutage() {
 	*o = outageState{remainingRefreshCount: max(o.remainingRefreshCount, 1) - 1}
@@ -40,13 +46,13 @@ func (m *Mesh) endsOutage(p *peer) bool {
 	})
 }
 
-// admitRetransmission decides on a frame with node.Route.IsRetransmission. Behind a queue it would displace a first transmission, whose
+// admitRetransmission decides on a frame with node.Route.IsRetransmission. In an overflow it would displace a first transmission, whose
 // phone would then repeat that too. One passes in each timing.OutageRetransmissionInterval, because so few cannot have caused the queue.
 func (s *sender) admitRetransmission(now clock.Time) bool {
 	// A smoothed round trip would take seconds to show the queue on a link with few packets.
 	delay := s.roundTrip.latest - s.roundTrip.settledBase + s.getSendDelay(now)
 	switch {
-	case !s.followsOutage() || delay <= max(timing.OutageQueueTarget, maxJitterDelayFactor*s.roundTrip.jitter):
+	case !s.overflowsAfterOutage() || delay <= max(timing.OutageQueueTarget, maxJitterDelayFactor*s.roundTrip.jitter):
 		return true
 	case now < s.retransmissionTime:
 		return false

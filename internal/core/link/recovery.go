@@ -194,7 +194,7 @@ func (r *recovery) shouldDuplicateRepairs() bool {
 // refreshEstimates ages the estimates. Those of a link without frames since the last call start again.
 func (r *recovery) refreshEstimates(nextNumber packetNumber) {
 	if r.hasSentFrames {
-		if r.followsOutage() && (r.congestion.isCongested() || r.congestion.isOverloaded()) {
+		if r.overflowsAfterOutage() {
 			// The queue is that of the waiting messages. Taken for a longer route, it would be hidden from everything that drains it.
 			r.roundTrip.unsettledCount = 0
 		}

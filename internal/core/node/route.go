@@ -41,6 +41,6 @@ type Route struct {
 	IsAdmitted bool
 	// IsDeferrable is the result of wire.Flags.IsDeferrable. On a long link such a frame waits for a packet to share.
 	IsDeferrable bool
-	// IsRetransmission marks a phone's repetition of a message, or the peer's response to one. A link that has just ended an outage drops it behind a queue.
+	// IsRetransmission marks a phone's repetition of a message, or the peer's response to one. A link that has just ended an outage drops it in an overflow.
 	IsRetransmission bool
 }

@@ -39,8 +39,8 @@ const (
 	// OutageBacklogTime is how long a link that ends an outage expects the messages that have waited for it. It leaves
 	// their phones half of HangupTimeout.
 	OutageBacklogTime = 10 * LinkRefreshInterval
-	// OutageQueueTarget is the queue beyond which such a link sends one of the phones' retransmissions in each OutageRetransmissionInterval.
-	// It is below the queue at which the refusal of calls starts.
+	// OutageQueueTarget is the queue beyond which such a link, while it overflows, sends one of the phones' retransmissions in each
+	// OutageRetransmissionInterval. It is below the queue at which the refusal of calls starts.
 	OutageQueueTarget            = 2 * UplinkAdmissionTarget
 	OutageRetransmissionInterval = time.Second
 	// RepairPacingInterval is the period at which a relay adjusts the rate of the waiting logins. It covers a round trip across an uplink.
