@@ -4,6 +4,7 @@
 - **Symptom.** The radio delayed a wake's handshakes by 0.4 to 1.3 s, 5% of the packets were lost, and one portal received nothing after those handshakes. 33 of 900 wakes had not settled 10 s after the call, and 9 before that fix.
 - **Cause.** A late response made the phone presume a thin link. Each packet then postponed the timeouts of its keepalives and handshakes by up to 1 s, also the failed portal's own repetitions.
 - **Fix.** A packet of 256 bytes or more that follows another faster than 80 kbit/s permits ends that presumption. A thin link that delivers a burst loses the postponement, and behaves as before the earlier fix.
+  [A later fix](batches-make-thin-link-seem-fast.md) requires 600 bytes.
 - **Result.** The table has 900 wakes in virtual time for each cell. A wake is *marked* while a portal has an unused or an unregistered attachment of its phone. The first wakes at 10 to 16 kbit/s still leave no attachment, in 144 of 144.
 
   | | Before the earlier fix | With it | With both |

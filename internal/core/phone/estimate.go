@@ -25,8 +25,10 @@ const (
 	keepaliveMemory = 512
 	// maxPacketSizeRatio exceeds the size of a full packet over that of a keepalive, and so that of their round trips.
 	maxPacketSizeRatio = 16
-	// A packet of minGapSampleSize bytes occupies a link of 20 kbit/s for over 100 ms, which exceeds the usual jitter.
-	minGapSampleSize = 256
+	// burstUnitSize is the unit of pathEstimate.burstSize, in bytes.
+	burstUnitSize = 4
+	// minFastBurstSize is what a link of 12 kbit/s carries in 400 ms, and may deliver as one batch.
+	minFastBurstSize = 600 / burstUnitSize
 	// maxFastByteTime is how long a byte occupies a link of 80 kbit/s.
 	maxFastByteTime = 100 * time.Microsecond
 )
@@ -49,9 +51,10 @@ type pathEstimate struct {
 	followsEarlyRequest bool
 	// hasLateResponse is set once a handshake has been answered after its timeout, until a keepalive shows that the delay has passed.
 	hasLateResponse bool
-	// hasShortPacketGap is set once a packet has followed another sooner than a thin link could have carried it.
-	hasShortPacketGap bool
-	recent            recentSamples
+	// burstSize is the total size of consecutive packets that have each followed another sooner than a thin link could have carried them.
+	// It stays at minFastBurstSize once it has reached that.
+	burstSize uint8
+	recent    recentSamples
 }
 
 // GetRoundTrip returns the smoothed round trip to the portals, or zero before the first sample.
@@ -99,8 +102,10 @@ func (e *pathEstimate) correctLateSample(sample time.Duration) {
 
 // addPacketGap takes a packet of size bytes that has arrived gap after an earlier one.
 func (e *pathEstimate) addPacketGap(size int, gap time.Duration) {
-	if size >= minGapSampleSize && gap < time.Duration(size)*maxFastByteTime {
-		e.hasShortPacketGap = true
+	if gap < time.Duration(size)*maxFastByteTime {
+		e.burstSize = uint8(min(int(e.burstSize)+size/burstUnitSize, minFastBurstSize))
+	} else if e.burstSize < minFastBurstSize {
+		e.burstSize = 0
 	}
 }
 
@@ -185,7 +190,7 @@ func (e *pathEstimate) isThin() bool {
 
 // isPresumedThin reports whether a late handshake response is all that the phone knows about a link that may be thin.
 func (e *pathEstimate) isPresumedThin() bool {
-	return e.hasLateResponse && !e.hasShortPacketGap && e.fullSizeRoundTrip == 0 && e.mayBeThin()
+	return e.hasLateResponse && e.burstSize < minFastBurstSize && e.fullSizeRoundTrip == 0 && e.mayBeThin()
 }
 
 func (e *pathEstimate) isMeasuredThin() bool {

@@ -108,6 +108,9 @@ func (p *Phone) drawTransit(message *Message) (time.Duration, bool) {
 		n.logMessage(message, "lost")
 		return 0, false
 	}
+	if p.BatchInterval > 0 {
+		delay += p.BatchInterval - (n.now+delay)%p.BatchInterval
+	}
 	return drawDelay(n.random, delay+p.ExtraDelay+n.Conditions.AccessDelay, n.Conditions.AccessJitter), true
 }
 

@@ -71,6 +71,8 @@ type Phone struct {
 	// ExtraDelay and BitRate apply to each direction of the phone's access link. Zero is no limit.
 	ExtraDelay time.Duration
 	BitRate    float64
+	// BatchInterval, unless it is zero, makes that link deliver its packets at the next multiple of it.
+	BatchInterval time.Duration
 	// WallClockOffset is added to the wall clock.
 	WallClockOffset time.Duration
 	// UsesWebSocket makes the phone reach portals over ordered streams. It must be set before the first login.
