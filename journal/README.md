@@ -165,6 +165,7 @@ Every developer, tester and reviewer that an entry mentions is a language model.
 - [The ninth keeps its 99%, and the full size does not](crisis-at-full-size.md)
 - [Headroom on a leader's thread](leader-headroom.md)
 - [Prompt admission](prompt-admission.md)
+- [Measurements of protocol 4](protocol-4-figures.md)
 
 ## Operations
 
@@ -226,6 +227,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A membership from an authority with a wrong clock outlasted its revocation](bugs/authority-clock-outlasts-revocation.md)
 - [One 429 delayed the push of a later call](bugs/backoff-drains-push-limit.md)
 - [The web phone restored another network's backup](bugs/backup-of-another-network.md)
+- [A thin link that delivers in batches seemed fast](bugs/batches-make-thin-link-seem-fast.md)
 - [`MistBindingsLost` was muted for 25 hours after a move](bugs/binding-loss-alert-muted.md)
 - [The bindings enrolled at listed portals, and printed a secret](bugs/bindings-enroll-at-listed-portals.md)
 - [`block` without a peer blocked the earlier caller](bugs/block-chose-the-earlier-caller.md)
@@ -297,6 +299,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A displaced device got pushes after a loss of data](bugs/displaced-device-gets-pushes.md)
 - [A device that never learned of its displacement rang after its group lost all disks](bugs/displaced-device-restores-itself.md)
 - [A displaced device showed online for minutes](bugs/displaced-device-stays-online.md)
+- [A download delayed the waiting calls after an outage](bugs/download-delayed-calls-after-an-outage.md)
 - [A retiring lighthouse group left the alerts while phones still addressed it](bugs/draining-group-left-the-alerts.md)
 - [Dropped calls were counted again after a late acknowledgment](bugs/dropped-calls-counted-twice.md)
 - [A call stayed on a TURN connection that was silently dropped](bugs/dropped-turn-connection-blocks-keepalive.md)
