@@ -214,9 +214,7 @@ func (c *call) sendInvite(now clock.Time, via path) {
 		via.flags = wire.FlagDeferrable
 	}
 	c.invite.wasSent, c.invite.sendTime = true, now
-	if c.invite.unansweredTime <= c.phone.visit.getReceiveTime() {
-		c.invite.unansweredTime = now
-	}
+	c.expectPortalPacket(now)
 	if c.confirmProvisionalInvite(now, via) {
 		return
 	}
@@ -238,6 +236,13 @@ func (c *call) sendInvite(now clock.Time, via path) {
 	}
 	for header.fragment, header.ciphertext = range c.outgoing.takeFragments(c.session.isEstablished(), c.phone.visit.estimate.getMaxWindow()) {
 		c.sendByIdentity(now, c.outgoing.getFragmentPath(via, header.fragment), &header)
+	}
+}
+
+// expectPortalPacket follows a transmission for the attempt, which a portal acknowledges.
+func (c *call) expectPortalPacket(now clock.Time) {
+	if c.invite.unansweredTime <= c.phone.visit.getReceiveTime() {
+		c.invite.unansweredTime = now
 	}
 }
 
@@ -340,16 +345,16 @@ func (c *call) checkReceipts(now clock.Time) {
 }
 
 // checkAccess extends the receipt timeout unless the phone's access works. A silence of the portals is an outage only if it follows a
-// transmission, and an attempt has none while it is held or lacks a binding.
+// transmission through a binding: the invite, or a request or heartbeat while the attempt awaitsRenewal.
 func (c *call) checkAccess(now clock.Time) {
 	if c.state != stateInviting {
 		return
 	}
 	p, unansweredTime := c.phone, c.invite.unansweredTime
 	isWorking := p.visit.getWorking() != 0
-	if p.registration.binding.attachments != 0 && !c.isHeld() {
+	if p.registration.binding.attachments != 0 {
 		isSilent := p.visit.getReceiveTime() < unansweredTime && now.Sub(unansweredTime) > timing.AccessSilenceTimeout+p.visit.estimate.roundTrip
-		isWorking = p.IsCallable() && !isSilent
+		isWorking = (p.IsCallable() || isWorking && c.isHeld()) && !isSilent
 	}
 	if !isWorking {
 		c.extendReceiptTimeout(now)

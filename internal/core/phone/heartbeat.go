@@ -22,7 +22,7 @@ func (c *call) needsHeartbeats() bool { return c.isProbing() && !c.isSuppressed 
 func (c *call) needsOutageProbe() bool { return c.needsHeartbeats() && c.checkInterval == 0 }
 
 func (c *call) getHeartbeatTimer() clock.Time {
-	if !c.needsHeartbeats() {
+	if !c.needsHeartbeats() && !c.awaitsRenewal() {
 		return clock.Never
 	}
 	return max(c.phone.visit.getReceiveTime().Add(timing.FirstHeartbeatDelay), c.heartbeatTime.Add(timing.HeartbeatInterval))
@@ -33,6 +33,7 @@ func (t *callTable) postponeHeartbeats(now clock.Time) {
 	for _, c := range t.entries {
 		c.heartbeatTime = now
 	}
+	t.expectPortalPacketForRenewal(now)
 }
 
 // sendHeartbeat uses the portal that has sent the latest packet, and then both in turn.

@@ -15,6 +15,21 @@ func (g *registration) holdsAttempts() bool { return g.binding.attachments == 0 
 // isHeld reports whether the call is an attempt that waits for the first binding of a tenure.
 func (c *call) isHeld() bool { return c.state == stateInviting && c.invite.isHeld }
 
+// awaitsRenewal reports whether the call is an attempt that is held although the phone has a binding. The renewal's request
+// pauses while its group is down, so the attempt monitors the access link with the heartbeats of a connected call.
+func (c *call) awaitsRenewal() bool {
+	return c.isHeld() && c.phone.registration.binding.attachments != 0
+}
+
+// expectPortalPacketForRenewal counts a heartbeat or a request as a transmission of each attempt that awaitsRenewal.
+func (t *callTable) expectPortalPacketForRenewal(now clock.Time) {
+	for _, c := range t.entries {
+		if c.awaitsRenewal() {
+			c.expectPortalPacket(now)
+		}
+	}
+}
+
 // releaseHeldAttempt starts the attempt's age and timeout at now. An age that included the wake would tell the callee and its
 // lighthouses the phone's distance, and the callee derives its own timeout from the age. After a long outage they start earlier,
 // because the lighthouses must remember the call ID from the provisional invite to the last transmission.

@@ -266,6 +266,7 @@ func (g *registration) startRequestTransmission(now clock.Time, usable attachmen
 	if slices.ContainsFunc(g.phone.calls.entries, (*call).isHeld) || g.mayHaveWaitingCaller(now) {
 		r.timer = min(r.timer, now.Add(max(timing.MaxRefreshInterval, g.phone.visit.estimate.getPathTimeout()))) // The attempt's own would be no later.
 	}
+	g.phone.calls.expectPortalPacketForRenewal(now)
 	if isRoam && g.state == StateLoggingIn {
 		g.advanceWakeTimer(now)
 	}
