@@ -9,3 +9,4 @@
   A refusal is visible, and [bundles by hand](../../docs/operations.md#a-router-that-cannot-catch-up) complete the change. A false confirmation is invisible, and the update may hold a revocation.
 - **Rejected.** Comparing a router's age only with that of its own region would let an added region accept an update that never reaches the core, even without a firewall.
 - **Tests.** `TestRegionThatWasRebuiltDuringACutAcceptsAnUpdate` is expected to fail. `TestRelayOfAnAddedRegionRefusesAnUpdateWhileItReachesNoSpine` fails with the reverted change.
+  `TestRebuiltRelayRefusesAnUpdateThatCannotReachItsOlderPortals` guards any later fix.
