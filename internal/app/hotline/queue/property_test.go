@@ -54,6 +54,8 @@ type model struct {
 	lastSerials   map[string]uint64
 	// declineTimes holds when an operator last declined a request, or was unreachable for it.
 	declineTimes map[pairing]time.Time
+	// rejectionTimes is declineTimes without the unreachable operators.
+	rejectionTimes map[pairing]time.Time
 	// memberDeclineTimes holds when an operator last declined a caller with an address, by both addresses.
 	memberDeclineTimes map[[2]string]time.Time
 	// owedCallbacks holds the members with an acknowledged request, and ringingCallbacks the effects without a result.
@@ -125,6 +127,8 @@ func (m *model) checkReferral(caller *modelCaller, effect Effect) {
 	require.Equal(m, hotline.PresenceAvailable, m.reports[effect.Address].Presence)
 	require.Greater(m, effect.Serial, m.lastSerials[effect.Address])
 	require.GreaterOrEqual(m, m.now.Sub(m.referralTimes[effect.Address]), timing.ReferralConfirmationTimeout, "an operator has one caller at a time")
+	require.GreaterOrEqual(m, m.now.Sub(m.rejectionTimes[pairing{caller.key, effect.Address}]), timing.OperatorDeclineMemory, "a rejected request avoids its operator")
+	require.GreaterOrEqual(m, m.now.Sub(m.memberDeclineTimes[[2]string{caller.address, effect.Address}]), timing.OperatorDeclineMemory, "a rejected member avoids its operator")
 	for _, other := range m.callers {
 		isReady := other.session != 0 && other.referral == nil && !other.isSilent && !m.now.Before(other.retryTime) &&
 			m.now.Sub(m.declineTimes[pairing{other.key, effect.Address}]) >= timing.OperatorDeclineMemory &&
@@ -167,6 +171,25 @@ func (m *model) connect(caller *modelCaller) {
 	})
 }
 
+func (m *model) failReferral(caller *modelCaller, result hotline.Result) {
+	referral := caller.referral
+	if caller.referral = nil; referral.Serial == m.lastSerials[referral.Address] {
+		delete(m.referralTimes, referral.Address)
+	}
+	if result >= hotline.ResultNetworkFailure {
+		caller.retryTime = m.now.Add(timing.QueueRetryInterval)
+	} else if result == hotline.ResultDeclined || result == hotline.ResultUnreachable {
+		m.declineTimes[pairing{referral.Key, referral.Address}] = m.now
+	}
+	if result == hotline.ResultDeclined {
+		m.rejectionTimes[pairing{referral.Key, referral.Address}] = m.now
+	}
+	if result == hotline.ResultDeclined && caller.address != "" {
+		m.memberDeclineTimes[[2]string{caller.address, referral.Address}] = m.now
+	}
+	m.HandleResult(m.now, caller.session, referral.Serial, result)
+}
+
 func (m *model) advanceTime(duration time.Duration) {
 	m.now = m.now.Add(duration)
 	m.Advance(m.now)
@@ -182,6 +205,8 @@ func (m *model) restart() {
 	m.now = m.now.Add(time.Second)
 	m.Queue, m.ringingCallbacks, m.referralTimes = New(m.now, testConfig, table, testOperators, m.counters, m.term+1, m.tenure+1), nil, map[string]time.Time{}
 	m.stored, m.probedOperators = table.ListRecords(), nil
+	clear(m.rejectionTimes) // The table holds no rejection.
+	clear(m.memberDeclineTimes)
 	for _, caller := range m.callers {
 		*caller = modelCaller{address: caller.address, key: caller.key}
 		if r := m.findRequest(caller.key); r != nil && !r.isCallback() {
@@ -232,6 +257,13 @@ func (m *model) listActions() map[string]func(*rapid.T) {
 			m.removeCaller(caller)
 			m.Leave(m.now, caller.session, true)
 		},
+		"redial": func(*rapid.T) {
+			caller := drawElement(m, m.callers, isPresent)
+			m.removeCaller(caller)
+			m.Leave(m.now, caller.session, true)
+			m.checkEffects()
+			m.addCaller(caller.address)
+		},
 		"fall silent": func(*rapid.T) {
 			caller := drawElement(m, m.callers, isPresent)
 			caller.isSilent = !caller.isSilent
@@ -242,22 +274,9 @@ func (m *model) listActions() map[string]func(*rapid.T) {
 			m.HandleDialing(m.now, caller.session, caller.referral.Serial)
 		},
 		"fail": func(t *rapid.T) {
-			caller := drawElement(m, m.callers, hasReferral)
-			referral := caller.referral
-			if caller.referral = nil; referral.Serial == m.lastSerials[referral.Address] {
-				delete(m.referralTimes, referral.Address)
-			}
-			result := hotline.Result(rapid.IntRange(0, 5).Draw(t, "result"))
-			if result >= hotline.ResultNetworkFailure {
-				caller.retryTime = m.now.Add(timing.QueueRetryInterval)
-			} else if result == hotline.ResultDeclined || result == hotline.ResultUnreachable {
-				m.declineTimes[pairing{referral.Key, referral.Address}] = m.now
-			}
-			if result == hotline.ResultDeclined && caller.address != "" {
-				m.memberDeclineTimes[[2]string{caller.address, referral.Address}] = m.now
-			}
-			m.HandleResult(m.now, caller.session, referral.Serial, result)
+			m.failReferral(drawElement(m, m.callers, hasReferral), hotline.Result(rapid.IntRange(0, 5).Draw(t, "result")))
 		},
+		"reject":  func(*rapid.T) { m.failReferral(drawElement(m, m.callers, hasReferral), hotline.ResultDeclined) },
 		"connect": func(*rapid.T) { m.connect(drawElement(m, m.callers, hasReferral)) },
 		"report": func(t *rapid.T) {
 			m.sendReport(rapid.SampledFrom(testOperators).Draw(t, "operator"), func(r *hotline.Report) {
@@ -288,7 +307,8 @@ func (m *model) listActions() map[string]func(*rapid.T) {
 		"wait": func(t *rapid.T) {
 			m.advanceTime(rapid.SampledFrom([]time.Duration{timing.HotlineTick, 3 * time.Second, 30 * time.Second, 4 * time.Minute}).Draw(t, "duration"))
 		},
-		"restart": func(*rapid.T) { m.restart() },
+		"wait for the expiry of a rejection": func(*rapid.T) { m.advanceTime(timing.OperatorDeclineMemory) },
+		"restart":                            func(*rapid.T) { m.restart() },
 	}
 }
 
@@ -335,7 +355,7 @@ func TestQueueKeepsItsInvariantsAndServesEveryRequest(t *testing.T) {
 			T: t, Queue: New(testStartTime, testConfig, NewTable(), testOperators, new(Counters), 1, 1), now: testStartTime,
 			reports: map[string]hotline.Report{}, referralTimes: map[string]time.Time{}, lastSerials: map[string]uint64{},
 			owedCallbacks: map[string]bool{}, callbackCounts: map[string]int{}, laterRequests: map[string]bool{}, declineTimes: map[pairing]time.Time{},
-			memberDeclineTimes: map[[2]string]time.Time{},
+			rejectionTimes: map[pairing]time.Time{}, memberDeclineTimes: map[[2]string]time.Time{},
 		}
 		m.sendReport(testOperators[0], func(r *hotline.Report) { r.Presence = hotline.PresenceAvailable })
 		for range 3 {
