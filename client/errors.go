@@ -46,7 +46,7 @@ var (
 	ErrRegionPortalsUnknown error = unreachableError("the phone knows no valid portal of the chosen region: " +
 		"install a bootstrap file that lists that region, or choose another region")
 	// ErrBootstrapPortalsUnreachable is the ErrUnreachable of a phone that knows only a bootstrap file's portals of Options.Region, because that
-	// file has revoked the earlier ones. Other portals of the region may still answer.
+	// file has revoked the earlier ones or the phone has never logged in. Other portals of the region may still answer.
 	ErrBootstrapPortalsUnreachable error = unreachableError("the phone knows only the bootstrap file's portals of the chosen region, and none answered: " +
 		"if the connection works, install a bootstrap file with other portals of that region")
 	// ErrOverloaded means that the network has refused to wake the phone for an outgoing call.

@@ -167,15 +167,24 @@ func (p *Phone) finishSearch(now clock.Time, reply transport.Reply, err error) {
 // refineSearchError replaces err if a bootstrap file has limited the search in Options.Region.
 func (p *Phone) refineSearchError(err error) error {
 	switch {
-	case p.options.Region == "" || p.options.UnlistedOnly || p.store.isFirstLogin() || errors.Is(err, ErrRegionIsolated):
+	case p.options.Region == "" || p.options.UnlistedOnly || errors.Is(err, ErrRegionIsolated):
 		return err
 	case p.lacksRegionPortals():
 		return ErrRegionPortalsUnknown
-	case p.store.hasEndedPortals() && errors.Is(err, ErrUnreachable):
+	case p.knowsOnlyBootstrapPortals() && errors.Is(err, ErrUnreachable):
 		return ErrBootstrapPortalsUnreachable
 	default:
 		return err
 	}
+}
+
+// knowsOnlyBootstrapPortals reports whether only a bootstrap file supplies the portals of Options.Region.
+func (p *Phone) knowsOnlyBootstrapPortals() bool {
+	if !p.store.isFirstLogin() {
+		return p.store.hasEndedPortals()
+	}
+	region, err := p.findUsableRegion()
+	return err == nil && len(region.Portals) > 0
 }
 
 func (p *Phone) useRoute(now clock.Time, reply transport.Reply) {

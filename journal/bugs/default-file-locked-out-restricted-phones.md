@@ -12,5 +12,7 @@
   Listing all regions only for some time would leak the same addresses, and still lock out a phone that has been off for longer.
 - **Cost.** The operator must hand out a file for each omitted region that members have chosen. `install` cannot warn, because a profile does not know `--region`.
   A restricted phone whose portals have ended needs one of the file's portals in its region to answer, or another file. The same tester found that, and 8bd45e4d logs in through another region there.
+  An independent tester of the clients (a model) showed that this is a policy and no limit, since a newer file that ends no portals permits that download. A new member with `--region` is locked out too, and now gets the same error.
+  `TestRestrictedPhoneSearchesBeyondTheBlockedPortalsOfItsFile` is expected to fail, and `TestRestrictedNewMemberReportsThatItKnowsOnlyThePortalsOfTheFile` checks the error.
 - **Tests.** `TestDefaultFileAfterAnUpgradeLeavesEveryRestrictedPhoneAPortal` is expected to fail. The others are `TestDefaultFileListsFewRegionsAfterTheRetirementOfAnAuthorityKey`, `TestIssuedFileNamesTheRegionsInWhichItLeavesNoPortal`,
   `TestPublicationNamesTheRegionsThatItsBootstrapFileLocksOut`, `TestRestrictedPhoneWithoutPortalsSearchesNoRegionAndNamesTheCause`, `TestRestrictedPhoneReportsThatItKnowsOnlyThePortalsOfTheFile` and `TestRestrictedPhoneWaitsForAFileThatListsItsRegion`.
