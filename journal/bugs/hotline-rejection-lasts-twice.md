@@ -7,4 +7,6 @@
 - **Fix.** The phone checks the expiry. The hotline also remembers a rejection by the caller's address, and refers no call or callback of that member to the operator until it expires.
   A short delay after each refusal without a ring was not chosen, because a blocked caller would then wake a sleeping operator at that interval.
 - **Cost.** A rejected caller's address stays in the hotline's memory for two minutes. It never reaches the disk or the standby, so a restart or takeover [can still extend a rejection](../../docs/known-issues.md#hotline-operators).
+- **Open regression.** An independent tester of the clients (a model) found that a caller whom the operator has just unblocked now waits for the rest of those two minutes, because the phone refuses a blocked caller with `declined` too.
+  The hotline has that result from the caller, so a separate one would reveal the block. A fix needs a report from the operator's phone. `TestNewCallOfAnUnblockedCallerRingsAtOnce` is expected to fail.
 - **Tests.** `TestDeclineExpiresWithoutAStepOfThePhone`, `TestNewRequestOfARejectedCallerWaitsOnlyForTheRestOfTheRejection`, `TestRejectionOfAWithheldCallerDelaysNoOtherCall`, `TestMediaRejectionDelaysNoNewCall`.
