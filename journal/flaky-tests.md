@@ -63,3 +63,8 @@ The whole suite with nine other seeds failed about one further test each time: `
 `TestGlobalLighthouseSeesAnOrdinaryCall` and `TestLedgerOfACallBetweenSleepingPhones`, all of which remain. `TestDisplacedDeviceGoesOfflineSoonAfterAnOutage` showed [a real bug](bugs/redirect-after-outage-hides-takeover.md).
 The explorer's seed 9100471 failed at f1370ebc with `displaced-ring`, which was the oracle's error. After a loss of all disks, a new device's takeover never committed, and its later `Resume` succeeded.
 The oracle took that device for the holder. It now requires a reply that shows the takeover's commit, or a version above the holder's. Test: `TestHolderMayRingAfterALossOfDataAndATakeoverThatNeverCommitted`.
+
+Seed 9204359 failed with the same rule at e9378d17 and at 1f507cc6, also by the oracle's error. The first device's login had committed, but the group lost all disks before that device was acknowledged.
+A new device, whose takeover had never committed, then resumed, and got `Superseded` when the first one restored its binding. That is [a documented limit](../docs/known-issues.md#stored-state-is-lost-twice), and the first device rang 18 minutes later.
+The oracle knew holders only from acknowledgments. It now lets the device with the last commit before the loss replace a holder that has only resumed since, if no device has logged out.
+Test: `TestUnacknowledgedDeviceRestoresItsBindingOnlyOverASubstitute`.

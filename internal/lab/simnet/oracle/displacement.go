@@ -33,6 +33,8 @@ type holder struct {
 	takeoverCommitTimes map[uint64]time.Duration
 	// substitutes holds the devices that have logged in without takeover after a loss, until device has restored its binding.
 	substitutes []uint64
+	// committedDevice is that of the reply with the highest committed version, committedVersion, before the first loss.
+	committedDevice, committedVersion uint64
 }
 
 func (o *Oracle) getHolder(member *simnet.Identity) *holder {
@@ -66,6 +68,9 @@ func (h *holder) addReply(now time.Duration, recipient *simnet.Phone, reply *sig
 	if device := h.devices[recipient]; isCommit && h.commitTimes[device] == 0 {
 		h.commitTimes[device] = now
 	}
+	if isCommit && recipient.Identity.LossTime == 0 && reply.Version > h.committedVersion {
+		h.committedDevice, h.committedVersion = h.devices[recipient], reply.Version
+	}
 	if isCommit && h.takeoverIDs[reply.RequestID] {
 		h.takeoverCommitTimes[h.devices[recipient]] = now
 	}
@@ -75,6 +80,12 @@ func (h *holder) addReply(now time.Duration, recipient *simnet.Phone, reply *sig
 // only once a spine has its tombstone.
 func (h *holder) hasOutlastedLoss(lossTime time.Duration) bool {
 	return h.device != 0 && lossTime != 0
+}
+
+// isSubstituteFor reports whether the holder has only logged in without takeover after the loss at lossTime, which erased the
+// binding of device. It counts as the holder because device had received no acknowledgment by then.
+func (h *holder) isSubstituteFor(device uint64, lossTime time.Duration) bool {
+	return device == h.committedDevice && h.commitTimes[h.device] > lossTime && h.takeoverTimes[h.device] < lossTime && h.logoutTime == 0
 }
 
 // addAcknowledgment ignores a device that has restored its binding without a takeover or a logout. A device that has never
@@ -92,7 +103,8 @@ func (h *holder) addAcknowledgment(now time.Duration, p *simnet.Phone, version u
 	case isFirstLogin && h.device != 0 && !h.hasLoggedOut && h.logoutTime < p.Identity.LossTime && !hasTakenOver:
 		h.substitutes = append(h.substitutes, device)
 		delete(h.takeoverTimes, device)
-	case isFirstLogin && h.hasLoggedOut || !h.hasOutlastedLoss(p.Identity.LossTime) || requestTime > h.startTime-maxAcknowledgmentDelay:
+	case isFirstLogin && h.hasLoggedOut || !h.hasOutlastedLoss(p.Identity.LossTime) || requestTime > h.startTime-maxAcknowledgmentDelay,
+		h.isSubstituteFor(device, p.Identity.LossTime):
 		h.device, h.hasLoggedOut, h.startTime, h.version, h.substitutes = device, false, now, version, nil
 	}
 }
