@@ -68,3 +68,6 @@ Seed 9204359 failed with the same rule at e9378d17 and at 1f507cc6, also by the 
 A new device, whose takeover had never committed, then resumed, and got `Superseded` when the first one restored its binding. That is [a documented limit](../docs/known-issues.md#stored-state-is-lost-twice), and the first device rang 18 minutes later.
 The oracle knew holders only from acknowledgments. It now lets the device with the last commit before the loss replace a holder that has only resumed since, if no device has logged out.
 Test: `TestUnacknowledgedDeviceRestoresItsBindingOnlyOverASubstitute`.
+
+Seed 9218423 met the same limit, also at 1f507cc6. The group lost all disks 5 ms after it had committed a takeover, and so before its tombstone and its acknowledgment. The new device restarted and resumed, and the first one restored its binding.
+The oracle now takes such a `Resume` for that of a new device, unless the group had sent the acknowledgment or the version exceeds the holder's. Test: `TestResumeIsASubstituteOnlyIfTheLossErasedAnUnacknowledgedTakeover`.

@@ -27,6 +27,8 @@ type holder struct {
 	devices       map[*simnet.Phone]uint64
 	// commitTimes is keyed by device, and holds the first reply that shows a commit.
 	commitTimes map[uint64]time.Duration
+	// acknowledgmentTimes is keyed by device, and holds the first reply with StatusAcknowledged, even if that was lost.
+	acknowledgmentTimes map[uint64]time.Duration
 	// takeoverIDs holds the IDs of the requests with takeover. takeoverCommitTimes is keyed by device, and holds the latest reply that
 	// shows the commit of one.
 	takeoverIDs         map[uint64]bool
@@ -41,7 +43,7 @@ func (o *Oracle) getHolder(member *simnet.Identity) *holder {
 	if o.holders[member] == nil {
 		o.holders[member] = &holder{
 			takeoverTimes: map[uint64]time.Duration{}, devices: map[*simnet.Phone]uint64{}, commitTimes: map[uint64]time.Duration{},
-			takeoverIDs: map[uint64]bool{}, takeoverCommitTimes: map[uint64]time.Duration{},
+			takeoverIDs: map[uint64]bool{}, takeoverCommitTimes: map[uint64]time.Duration{}, acknowledgmentTimes: map[uint64]time.Duration{},
 		}
 	}
 	return o.holders[member]
@@ -67,6 +69,9 @@ func (h *holder) addReply(now time.Duration, recipient *simnet.Phone, reply *sig
 	isCommit := reply.Status == signaling.StatusCommitted || reply.Status == signaling.StatusAcknowledged
 	if device := h.devices[recipient]; isCommit && h.commitTimes[device] == 0 {
 		h.commitTimes[device] = now
+	}
+	if device := h.devices[recipient]; reply.Status == signaling.StatusAcknowledged && h.acknowledgmentTimes[device] == 0 {
+		h.acknowledgmentTimes[device] = now
 	}
 	if isCommit && recipient.Identity.LossTime == 0 && reply.Version > h.committedVersion {
 		h.committedDevice, h.committedVersion = h.devices[recipient], reply.Version
@@ -97,10 +102,12 @@ func (h *holder) addAcknowledgment(now time.Duration, p *simnet.Phone, version u
 	isFirstLogin := h.commitTimes[device] > max(p.Identity.LossTime, h.startTime)
 	// A takeover that has committed without a reply shows in the version of the device's next login.
 	hasTakenOver := h.takeoverTimes[device] >= p.Identity.LossTime && (h.takeoverCommitTimes[device] >= p.Identity.LossTime || version > h.version)
+	// A loss before the group's acknowledgment of a takeover may precede its tombstone. A version below the holder's has not restored it.
+	hasLostTakeover := h.commitTimes[device] > h.startTime && h.acknowledgmentTimes[device] > p.Identity.LossTime && version < h.version
 	switch {
 	case device == h.device:
 		h.version, h.substitutes = version, nil
-	case isFirstLogin && h.device != 0 && !h.hasLoggedOut && h.logoutTime < p.Identity.LossTime && !hasTakenOver:
+	case (isFirstLogin || hasLostTakeover) && h.device != 0 && !h.hasLoggedOut && h.logoutTime < p.Identity.LossTime && !hasTakenOver:
 		h.substitutes = append(h.substitutes, device)
 		delete(h.takeoverTimes, device)
 	case isFirstLogin && h.hasLoggedOut || !h.hasOutlastedLoss(p.Identity.LossTime) || requestTime > h.startTime-maxAcknowledgmentDelay,

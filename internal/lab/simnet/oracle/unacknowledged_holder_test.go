@@ -43,3 +43,30 @@ func TestUnacknowledgedDeviceRestoresItsBindingOnlyOverASubstitute(t *testing.T)
 		require.Equal(t, test.expectedDevice, h.device, name)
 	}
 }
+
+// Device 2 takes over from device 1 just before a loss of data, and is first acknowledged for a Resume after it.
+func TestResumeIsASubstituteOnlyIfTheLossErasedAnUnacknowledgedTakeover(t *testing.T) {
+	const holderVersion, takeoverVersion = 100, 200
+	for name, test := range map[string]struct {
+		takeoverStatus signaling.Status
+		resumeVersion  uint64
+		expectedDevice uint64
+	}{
+		"lost takeover":       {signaling.StatusCommitted, holderVersion - 1, 1},
+		"restored takeover":   {signaling.StatusCommitted, takeoverVersion + 1, 2},
+		"lost acknowledgment": {signaling.StatusAcknowledged, holderVersion - 1, 2},
+	} {
+		member := &simnet.Identity{}
+		original, successor := &simnet.Phone{Identity: member}, &simnet.Phone{Identity: member}
+		h := (&Oracle{holders: map[*simnet.Identity]*holder{}}).getHolder(member)
+		h.addRequest(time.Second, original, &signaling.Registration{Device: 1, RequestID: 10, Takeover: true})
+		h.addAcknowledgment(2*time.Second, original, holderVersion)
+		h.addRequest(59*time.Second, successor, &signaling.Registration{Device: 2, RequestID: 20, Takeover: true})
+		h.addReply(59*time.Second, successor, &signaling.RegistrationReply{Status: test.takeoverStatus, RequestID: 20, Version: takeoverVersion})
+		member.LossTime = time.Minute
+		h.addRequest(2*time.Minute, successor, &signaling.Registration{Device: 2, RequestID: 30})
+		h.addReply(2*time.Minute, successor, &signaling.RegistrationReply{Status: signaling.StatusAcknowledged, RequestID: 30, Version: test.resumeVersion})
+		h.addAcknowledgment(2*time.Minute, successor, test.resumeVersion)
+		require.Equal(t, test.expectedDevice, h.device, name)
+	}
+}
