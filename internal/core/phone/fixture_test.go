@@ -46,6 +46,8 @@ type fixture struct {
 	// frames holds the frames that the phone has sent and the test has not taken yet.
 	frames []*sentFrame
 	events []Event
+	// leaseCounts counts the leases that each portal has received.
+	leaseCounts map[topology.RouterID]int
 }
 
 type sentPacket struct {
@@ -76,6 +78,7 @@ func newDirectory() *topology.Directory {
 func newFixture(t *testing.T) *fixture {
 	t.Helper()
 	f := &fixture{T: t, random: crypt.NewSeededRandom([32]byte{}), now: clock.Time(time.Hour), sessions: map[access.AttachmentID]*access.Session{}}
+	f.leaseCounts = map[topology.RouterID]int{}
 	f.host = NewHost(HostConfig{
 		Directory: newDirectory(), Random: f.random, FetchDirectory: true,
 		SendPacket: func(_ *Phone, portal *topology.PortalEntry, _ wire.Class, packet []byte) {
@@ -136,6 +139,9 @@ func (f *fixture) servePacket(sent sentPacket) {
 	incoming, ok := session.Open(nil, &packet)
 	var request access.Request
 	require.True(f, ok && request.Parse(incoming.Message))
+	if request.Lease.Seconds > 0 {
+		f.leaseCounts[sent.portal]++
+	}
 	reply := access.Reply{Kind: request.Kind, Echo: request.Echo, PortalTime: f.now, DirectoryVersion: f.directoryVersion}
 	switch {
 	case request.Kind == access.MessageFrame:

@@ -39,6 +39,7 @@ func (v *portalConnections) startExchange(now clock.Time, index int) {
 	}
 	a.echo, a.requestTime = a.lastEcho+1, now
 	v.estimate.overlapped &^= 1 << index
+	v.schedule.unleasedKeepalives &^= 1 << index
 	v.sendKeepalive(now, index)
 }
 
@@ -68,6 +69,9 @@ func (v *portalConnections) sendKeepalive(now clock.Time, index int) {
 		v.renewLease(now, index, &request)
 	} else {
 		v.addLease(now, index, &request)
+	}
+	if a.proofState == proofUnsent {
+		v.schedule.unleasedKeepalives |= 1 << index
 	}
 	a.lastEcho, a.sendTime = request.Echo, now
 	v.sendRequest(a, &request)
@@ -126,7 +130,9 @@ func (v *portalConnections) handleKeepaliveReply(now clock.Time, index int, repl
 		v.measureExchange(now, index, now.Sub(sendTime), reply.Echo == a.echo)
 		a.confirmProof(proofRequested)
 	}
-	a.confirmProof(proofSent)
+	if !v.schedule.unleasedKeepalives.contains(index) {
+		a.confirmProof(proofSent)
+	}
 	if v.schedule.leaseStates[index] == leaseShortening {
 		v.schedule.leaseStates[index] = leaseShort
 	}

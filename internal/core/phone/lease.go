@@ -21,7 +21,10 @@ type keepaliveSchedule struct {
 	owedLeases attachmentSet
 	// firstLeased holds the attachment that got its first lease while the other had none.
 	firstLeased attachmentSet
-	leaseStates [2]leaseState
+	// unleasedFrames holds the attachments whose unacknowledged frames may precede their first lease, and unleasedKeepalives those whose latest
+	// exchange does. The acknowledgment or reply then confirms no proof.
+	unleasedFrames, unleasedKeepalives attachmentSet
+	leaseStates                        [2]leaseState
 }
 
 // leaseState is what the phone knows about how long a portal would keep an attachment whose detach is lost.

@@ -30,6 +30,9 @@ func (v *portalConnections) sendFrame(now clock.Time, via path, r *route, class 
 		v.sendRequest(a, &request)
 		return
 	}
+	if a.proofState == proofUnsent {
+		v.schedule.unleasedFrames |= 1 << via.attachmentIndex
+	}
 	// A later copy would not pass the spine. A full queue loses the frame, as a link would.
 	if outgoing := a.sender.Enqueue(&host.pool, request.Append(host.outbound[0][:0]), deadline.Add(-timing.CoreLifetime)); outgoing != nil {
 		outgoing.Class, outgoing.Tag, outgoing.IsDeferrable = class, via.tag, via.flags.Has(wire.FlagDeferrable)
@@ -167,7 +170,10 @@ func (v *portalConnections) handleMessage(now clock.Time, index int, incoming *a
 	if !a.sender.IsIdle() {
 		a.sender.HandleAcknowledgment(now, &v.phone.host.pool, v.estimate.getRepairPolicy(), incoming.Acknowledgment)
 		if a.sender.IsIdle() {
-			a.confirmProof(proofSent)
+			if !v.schedule.unleasedFrames.contains(index) {
+				a.confirmProof(proofSent)
+			}
+			v.schedule.unleasedFrames &^= 1 << index
 			v.phone.startRenewalTimeout(now, index)
 		}
 		v.transmitFrames(now, a)

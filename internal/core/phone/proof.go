@@ -25,8 +25,8 @@ type proofState uint8
 const (
 	// proofConfirmed means that the portal has a lease which outlasts the next keepalive.
 	proofConfirmed proofState = iota
-	// proofUnsent and proofSent precede portalConnections.proofTimer. Each packet that has room for a lease carries one, so the
-	// acknowledgment of a frame and the reply to a keepalive both confirm it.
+	// proofUnsent and proofSent precede portalConnections.proofTimer. From proofSent on, each packet that has room for a lease carries one, so the
+	// acknowledgment of such a frame and the reply to such a keepalive both confirm it.
 	proofUnsent
 	proofSent
 	// proofWithdrawn lasts from withdrawProofs to portalConnections.proofTimer.
@@ -38,6 +38,7 @@ const (
 // scheduleProof must follow the handshake response at index, which has taken at most roundTrip.
 func (v *portalConnections) scheduleProof(now clock.Time, index int, roundTrip time.Duration) {
 	v.attachments[index].proofState = proofUnsent
+	v.schedule.unleasedFrames &^= 1 << index
 	v.proofTimer = min(v.getProofTimer(), now.Add(max(timing.ProofDelay-roundTrip, 0)))
 }
 
@@ -72,7 +73,7 @@ func (v *portalConnections) advanceProofs(now clock.Time) {
 			}
 		case a.proofState == proofWithdrawn && v.phone.registration.hasRecentSuspension(now):
 			v.sendEmpty(now, index, access.RepairPolicy{})
-		case a.proofState == proofSent && a.isRefreshDue:
+		case a.proofState == proofSent && a.isRefreshDue && !v.schedule.unleasedKeepalives.contains(index):
 			a.proofState = proofRequested
 		default:
 			a.proofState, a.proofCopyCount, a.isRefreshDue, a.isFullSizeDue = proofRequested, 0, true, false
