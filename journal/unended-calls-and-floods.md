@@ -1,6 +1,6 @@
 # Why a late return and a flood of records stay open
 
-This entry lists the designs for two [open bugs](../docs/known-issues.md#open-bugs), and those that were rejected for a third. None was built.
+This entry lists the designs for three [open bugs](../docs/known-issues.md#open-bugs), and those that were rejected for a fixed one. None was built.
 
 ## A killed party returns after more than 15 minutes
 
@@ -33,3 +33,13 @@ Only the caller's group knows who calls, and the callee's leader keeps an attemp
 | --- | --- |
 | After each revocation, every leader waits for the next transmission of each attempt. | All calls to waking phones then ring up to 3 s late. It also fails if the caller's group gets the list last. |
 | `submit` returns 7 s later. | The phone rings at the same time as before. |
+
+## An earlier process takes over after a loss of all disks
+
+Explorer seed 9200998 found this at e9378d17, and its scenario also fails at 1f507cc6. The emptied group accepts the tenure that the earlier process holds, and the takeover raises only the version.
+A handle of the displaced process then names a later tenure than the binding. The lighthouse takes its replica for outdated, and drops the message without `gone`. A callee of a withheld call has no other way to ask.
+
+| Design | Verdict |
+| --- | --- |
+| The lighthouse responds with `gone` if the binding's version is above the handle's tenure. | The later process may still restore its binding, so this can end a live call. |
+| A takeover that restores a binding starts a new tenure. | It ends the calls of a holder that logs in again, and misses a process that restores its binding before its takeover. |
