@@ -62,3 +62,21 @@ c8cb5c0f ran once with a tenth of its routers starved, for 38 core-hours. It is 
 - Calls across the border were back at 99% after 17 s, and stayed there when the pacing of logins ended. After the repair, 542 attempts were refused for overload.
 - The country's worst window before the cut was 98.82%. The others had 99.76% in the storm, and the home 99.899% during the cut.
 - The slowest login took 123 s, and waited through the cut. There was no violation.
+
+### The full size again
+
+c3e6ba7c ran to its end on 285 machines of 1,293 vCPUs, for about 450 core-hours. Before the run, all machines kept half of their CPUs busy for 15 s, and those with the most steal got the global portals, which have the least load.
+That measurement showed at most 8%, yet most roles had 5 to 11% in the storm. **The run is not valid, and misses every gate but that of the routers' CPU time.** Simulators or link emulators warned on 30 machines, and one simulator started 21% of a phase's arrivals late.
+
+| Phase | The country: ring success; worst window | The others | Slowest login |
+| --- | --- | --- | --- |
+| Surge | 99.79; 99.68% | 99.68; 99.55% | 8 s |
+| Storm | 87.95; 59.88% | 99.15; 97.64% | 140 s |
+| Cut | 99.52; 97.56% within the home | 99.06; 97.16% | 127 s |
+| Repair | 90.99; 67.83% | 99.79; 99.61% | 54 s |
+
+- **The uplink stands in the way.** Until 130 s, every window of all calls had at least 97.7%. From 140 s to the cut, the relays refused for `uplink_overload` and the links were saturated, and calls that needed the uplink had 19% in their worst window. Calls within the home kept 99.8%.
+  The busiest relay used 71% of a core, and all routers together 113 CPUs. The uplink's emulator lost 20% of its CPU time, which may have added to the delay.
+- After the repair, the relays refused some calls for the remaining 50 s, so the recovery never reached 99%. The narrower drop of retransmissions, bca0462b, has run on several machines only here.
+- All 20,000 attempts of the roll call rang, and no call was lost or rang twice in 5.7 million attempts.
+- One hang-up took 66 s. Its callee had registered again during its ring, 10 s before the cut. It then reacted to no push, and registered 2 s after the repair. That resembles [a phone in another region](bugs/fallback-region-outlasts-a-cut.md), whose fix this run had. It is not traced.

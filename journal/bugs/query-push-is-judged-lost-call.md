@@ -18,3 +18,5 @@
   `push-of-an-answered-callees-query-meets-a-refused-attempt.jsonl` failed before, and two variants must still fail. `TestAnsweredCalleePushesACallerThatHasLostPower` shows the pushes.
 - **That rule was too wide too.** An independent tester (a model) showed that it excused a loss during a ring that nobody answered. A ring that ends as `timeout` no longer counts, unless its caller has timed out too, whose TIMEOUT also ends an answered call.
   The two `lost-call.refused-during-*` histories passed before. The full-size run's two violations cannot be checked against this rule, because the callees' events are gone.
+
+An independent tester (a model) showed that the exception is still too wide in one case. If an unanswered ring times out at both sides, and a cut falls into it, the checker excuses a refused and unreported call to its dead caller.

@@ -256,6 +256,11 @@ func FuzzHandleFrame(f *testing.F) {
 			spine.HandleFrame(0, node.Frame{From: from, Class: wire.Class(class) % wire.ClassCount, Deadline: clock.Never, Payload: data})
 		}
 		for _, sent := range spine.network.TakeSent() {
+			if sent.To == firstLighthouse.ID { // The link authenticates a lighthouse's control frames, such as its epoch.
+				require.Equal(t, wire.ClassControl, wire.Class(class)%wire.ClassCount, "class of the received frame")
+				require.Equal(t, wire.ClassControl, sent.Class, "class of the reply")
+				continue
+			}
 			require.Equal(t, wire.ReasonStaleKey, spine.parseRefusal(sent).Reason, "only a refusal answers an unauthenticated frame")
 		}
 	})
