@@ -344,6 +344,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [No gate saw one overloaded leader](bugs/followers-hid-their-leader.md)
 - [After a forced recovery, awake phones did not restore their push tokens](bugs/forced-recovery-loses-push-tokens.md)
 - [A foreign delay prolonged an overload without bound](bugs/foreign-delay-prolonged-overload.md)
+- [The acknowledgment of a frame without a lease confirmed a lost proof](bugs/frame-without-lease-confirms-proof.md)
 - [Frequent publications kept old directories valid for new phones](bugs/frequent-publications-keep-old-directories.md)
 - [A frozen phone that a call's push continued had two attachments at one portal](bugs/frozen-phone-keeps-attachments.md)
 - [A roam on a full disk hid a later missed call](bugs/full-disk-hides-missed-call.md)
