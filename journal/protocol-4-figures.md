@@ -10,11 +10,15 @@ Each workload ran three times with each commit, alternately, on an idle virtual 
 | --- | --- | --- |
 | `sleeping-cost`, `awake-wan`, `overload`, `group-down` | 1f507cc6 | 12.6% in that commit's first run, and under 0.5% in the other runs |
 | The slow machines, `sleeping-overload`, uplinks with varying delay | 25b261c5 | 10.7% in that commit's third run, 2.1% in the release's third, and 0.1% in the other runs |
+| `tap-to-ring`, `country-crisis` | c3e6ba7c | 20 to 22% in the release's first run, 10 to 13% in that commit's first, and at most 1.4% in the other runs |
 
 Commit 4220bb1b later added about 2 packets to a call between sleeping phones.
 
 In the third run of 25b261c5, the starved gateway caused 0.62% of refusals, and the slow disks 357 in 12,043 attempts. The first run of ee0ac1dd below also missed the gateway's target while the host withheld CPU time.
 That is the likely cause, but no trace confirms it. In the same run the simulator started 72 of 55,427 arrivals late at ten times the capacity, and 162 of 25,123 after the varying delay.
+
+`country-cut.toml` started on the CPUs of `tap-to-ring.toml` after 160 s. My time limit ended all six of its runs before their reports, so it has no figure for c3e6ba7c.
+A whole run of `country-crisis.toml` took 388; 412; 418 s, against 372; 369; 371 s with the release. I did not examine why.
 
 ## Earlier runs
 
